@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -70,6 +72,7 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt, syscall.SIGTERM) }) // The first one waits for the deploy commands.
 	seeds, err := appendFleetFile(c.Seed, c.Fleet)
 	if err != nil {
 		return err

@@ -86,6 +86,8 @@ type Status struct {
 	Draining bool  `json:"draining"`
 	// NoTransit is true if the relay exports only its own publications.
 	NoTransit bool `json:"no_transit"`
+	// DiscoversPeers is true if the relay chooses links among the addresses of a DNS name, so that they can change at a restart.
+	DiscoversPeers bool `json:"discovers_peers,omitempty"`
 	// TableFull is true while the table refuses publications for lack of space.
 	TableFull     bool `json:"table_full"`
 	MaxBroadcasts int  `json:"max_broadcasts"`

@@ -99,6 +99,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 		Draining:            state == admin.StateDraining,
 		TableFull:           r.node.Table.IsFull(),
 		NoTransit:           r.initialSettings.NoTransit,
+		DiscoversPeers:      r.peerEntries.hasMembers(),
 		MaxBroadcasts:       r.limits.MaxBroadcasts,
 		ReloadFailed:        r.health.hasReloadFailed,
 		CertificateExpiries: r.getCertificateExpiries(),

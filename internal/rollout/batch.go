@@ -36,7 +36,7 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 		if r.mesh.relays[name].Status != nil {
 			current := r.mesh.observeRelay(name)
 			if relay.Process != nil && !isReady(r.mesh.relays[name]) { // A failed successor does not show which links are expected.
-				current.NeighborNames, current.BroadcastCount = relay.Process.NeighborNames, relay.Process.BroadcastCount
+				current.links, current.BroadcastCount = relay.Process.links, relay.Process.BroadcastCount
 			}
 			relay.Process = current
 		}
@@ -44,9 +44,6 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 		delete(r.wasReady, name)
 	}
 	r.State.IsFinished = false
-	if err := r.SaveState(r.State); err != nil {
-		return err
-	}
 	if err := r.runDeployments(ctx, batch); err != nil {
 		return err
 	}
@@ -63,35 +60,43 @@ func (r *Rollout) runDeployments(ctx context.Context, batch []string) error {
 		name string
 		err  error
 	}
-	results := make(chan result, len(batch))
+	results, runs := make(chan result, len(batch)), map[string]func() error{}
 	for _, name := range batch {
 		relay := r.State.Records[name]
-		processID, waitForExit, err := r.Operator.StartDeployment(name, cmp.Or(r.getExpectedBuild(relay).Protocol, relay.Original.Protocol))
+		processID, run, err := r.Operator.StartDeployment(name, cmp.Or(r.getExpectedBuild(relay).Protocol, relay.Original.Protocol))
 		if relay.DeployProcessID = processID; err != nil {
 			results <- result{name, err}
 		} else {
-			go func() { results <- result{name, waitForExit()} }()
+			runs[name] = run
 		}
 	}
 	if err := r.SaveState(r.State); err != nil {
 		return err
 	}
-	for running := slices.Clone(batch); len(running) > 0; {
+	for name, run := range runs {
+		go func() { results <- result{name, run()} }()
+	}
+	for running, interruption := slices.Clone(batch), ctx.Done(); len(running) > 0; {
 		r.display.showActivity("deploying " + abbreviateList(running))
 		select {
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-interruption:
+			interruption = nil
+			r.display.printLine("interrupted: waiting for the result of %s; a second interrupt leaves them running", formatCount(len(running), "deploy command"))
 		case exited := <-results:
 			running = slices.DeleteFunc(running, func(name string) bool { return name == exited.name })
-			if r.State.Records[exited.name].DeployProcessID = 0; exited.err != nil {
+			relay := r.State.Records[exited.name]
+			if relay.DeployProcessID, relay.HasCommandSucceeded = 0, exited.err == nil; exited.err != nil {
 				r.recordFailures(map[string]string{exited.name: exited.err.Error()})
+			}
+			if err := r.SaveState(r.State); err != nil {
+				return err
 			}
 		}
 	}
-	return nil
+	return ctx.Err()
 }
 
-// verifyBatch moves each relay in phaseDeploying to phaseReplaced, or after ReadyTimeout to phaseFailed.
+// verifyBatch moves each relay in phaseDeploying to phaseReplaced, to phasePending if that is not proven, or after ReadyTimeout to phaseFailed.
 func (r *Rollout) verifyBatch(ctx context.Context) error {
 	names, deadline := r.State.listNames(phaseDeploying), time.Now().Add(r.Options.ReadyTimeout)
 	r.waitForProcesses(ctx, names, deadline)
@@ -102,7 +107,11 @@ func (r *Rollout) verifyBatch(ctx context.Context) error {
 			relay := r.State.Records[name]
 			problem := r.mesh.findReplacementProblem(name, relay.Process, r.getExpectedBuild(relay))
 			if problem == "" {
-				*relay = record{Phase: phaseReplaced, Original: relay.Original, Process: r.mesh.observeRelay(name)}
+				if successor := r.mesh.observeRelay(name); r.isDeploymentProven(relay, successor.Build) {
+					*relay = record{Phase: phaseReplaced, Original: relay.Original, Process: successor}
+				} else {
+					relay.Phase = phasePending
+				}
 			}
 			return problem
 		})

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -35,17 +34,11 @@ type Commands struct {
 }
 
 // StartDeployment implements Operator.
-func (c Commands) StartDeployment(name, protocol string) (processID int, waitForExit func() error, err error) {
+func (c Commands) StartDeployment(name, protocol string) (processID int, run func() error, err error) {
 	if err := identity.ValidateName(name); err != nil { // It is from an unauthenticated admin server.
 		return 0, nil, err
 	}
 	return c.startProgram(name, slices.Concat(c.DeployCommand, []string{name}), protocolVariable+"="+protocol)
-}
-
-// IsProcessRunning implements Operator.
-func (Commands) IsProcessRunning(processID int) bool {
-	process, err := os.FindProcess(processID)
-	return err == nil && process.Signal(syscall.Signal(0)) == nil
 }
 
 // CheckHealth implements Operator.
@@ -53,14 +46,15 @@ func (c Commands) CheckHealth(names []string) error {
 	if c.HealthProgram == "" {
 		return nil
 	}
-	_, waitForExit, err := c.startProgram(healthLogName, slices.Concat([]string{c.HealthProgram}, names))
+	_, run, err := c.startProgram(healthLogName, slices.Concat([]string{c.HealthProgram}, names))
 	if err != nil {
 		return err
 	}
-	return waitForExit()
+	return run()
 }
 
-func (c Commands) startProgram(logName string, arguments []string, variables ...string) (processID int, waitForExit func() error, err error) {
+// startProgram starts a process, in which the program begins at the call of run.
+func (c Commands) startProgram(logName string, arguments []string, variables ...string) (processID int, run func() error, err error) {
 	log, err := os.Create(filepath.Join(string(c.Directory), logName+".log"))
 	if err != nil {
 		return 0, nil, err
@@ -69,7 +63,12 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), variables...)
 	isolateProcessGroup(command)
-	if err := command.Start(); err != nil {
+	holdProgram(command)
+	input, err := command.StdinPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
 		cancel()
 		_ = log.Close()
 		return 0, nil, err
@@ -77,6 +76,8 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 	return command.Process.Pid, func() error {
 		defer cancel()
 		defer log.Close()
+		_, _ = io.WriteString(input, "\n") // Wait reports a process that has ended.
+		_ = input.Close()
 		err := command.Wait()
 		if err == nil {
 			return nil

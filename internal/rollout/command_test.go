@@ -3,6 +3,7 @@
 package rollout
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,4 +52,19 @@ func TestDamagedStateIsReportedWithItsPath(t *testing.T) {
 		_, err := Directory(filepath.Dir(path)).LoadState()
 		require.ErrorContains(t, err, path, content)
 	}
+}
+
+func TestDeployCommandBeginsOnlyAfterItsProcessIDIsKnown(t *testing.T) {
+	directory := t.TempDir()
+	commands := Commands{Directory: Directory(directory), DeployCommand: []string{"sh", "-c", `test -e "$0" && echo $$`, directory + "/saved"}, Timeout: time.Minute}
+	processID, run, err := commands.StartDeployment("a", "v2")
+	require.NoError(t, err)
+	time.Sleep(100 * time.Millisecond) // A command that did not wait would fail meanwhile.
+	require.True(t, commands.IsProcessRunning(processID))
+	require.NoError(t, os.WriteFile(directory+"/saved", nil, 0o600))
+	require.NoError(t, run())
+	output, err := os.ReadFile(directory + "/a.log")
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintln(processID), string(output))
+	require.False(t, commands.IsProcessRunning(processID))
 }

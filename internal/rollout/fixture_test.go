@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,8 +33,11 @@ type modelRelay struct {
 	build                        Build
 	startTime                    time.Time
 	isDead, isCordoned, isHidden bool
-	noTransit                    bool
-	sessionCount                 int
+	// isUnreachable drops the packets of its admin server. spareName is a peer that only its present process has chosen from DNS.
+	isUnreachable bool
+	spareName     string
+	noTransit     bool
+	sessionCount  int
 	// deployTime is the start of a deployment in progress, or zero.
 	deployTime time.Time
 	nextBuild  Build
@@ -105,20 +110,20 @@ func (r *modelRelay) isRunning() bool {
 }
 
 func (m *modelFleet) CrawlRelays(ctx context.Context) []fleet.Relay {
-	return m.QueryRelays(ctx, slices.Sorted(maps.Keys(m.relays)))
+	return m.QueryRelays(ctx, slices.DeleteFunc(slices.Sorted(maps.Keys(m.relays)), func(name string) bool { return strings.HasPrefix(name, "external") }))
 }
 
 func (m *modelFleet) QueryRelays(_ context.Context, names []string) (relays []fleet.Relay) {
 	for _, name := range names {
 		relay, answer := m.relays[name], fleet.Relay{Address: name}
-		if !relay.isRunning() || relay.isHidden {
-			answer.Error = "connection refused"
+		if !relay.isRunning() || relay.isHidden || relay.isUnreachable {
+			answer.Error, answer.IsRefused = "no answer", !relay.isUnreachable
 			relays = append(relays, answer)
 			continue
 		}
 		answer.Status = &admin.Status{
 			Name: name, Version: relay.build.Version, Protocol: relay.build.Protocol, Uptime: time.Since(relay.startTime), State: admin.StateReady,
-			NoTransit: relay.noTransit, Counts: admin.Counts{AnnouncedBroadcasts: tableSize, ClientSessions: relay.sessionCount},
+			NoTransit: relay.noTransit, DiscoversPeers: relay.spareName != "", Counts: admin.Counts{AnnouncedBroadcasts: tableSize, ClientSessions: relay.sessionCount},
 		}
 		switch {
 		case relay.isCordoned:
@@ -129,7 +134,10 @@ func (m *modelFleet) QueryRelays(_ context.Context, names []string) (relays []fl
 			answer.Status.Counts.AnnouncedBroadcasts = tableSize / 2
 		}
 		for index, peerName := range relay.peerNames {
-			peer := admin.Peer{Name: peerName, State: admin.PeerUp, External: strings.HasPrefix(peerName, "external")}
+			if m.hasForgottenPeer(name, peerName) {
+				continue
+			}
+			peer := admin.Peer{Name: peerName, State: admin.PeerUp, Dialer: name < peerName, External: strings.HasPrefix(peerName, "external")}
 			if !m.relays[peerName].isRunning() || index == 0 && relay.hasDefect("lacks a link") || peer.External && answer.Status.Uptime < 10*time.Second {
 				peer.State = admin.PeerDown
 			}
@@ -140,6 +148,15 @@ func (m *modelFleet) QueryRelays(_ context.Context, names []string) (relays []fl
 	return relays
 }
 
+// hasForgottenPeer reports whether the relay name does not list a peer that it had at first.
+func (m *modelFleet) hasForgottenPeer(name, peerName string) bool {
+	relay, peer := m.relays[name], m.relays[peerName]
+	hasDropped := func(dialer *modelRelay, listenerName string) bool {
+		return dialer.build.Version == "new" && dialer.spareName == listenerName || dialer.hasDefect("lacks an entry") && dialer.peerNames[0] == listenerName
+	}
+	return hasDropped(relay, peerName) || hasDropped(peer, name) || peer.isDead && name > peerName && relay.build.Version == "new"
+}
+
 func (m *modelFleet) StartDeployment(name, protocol string) (int, func() error, error) {
 	if time.Now().After(m.batchTime) || len(m.batches) == 0 {
 		m.batches, m.batchTime = append(m.batches, nil), time.Now()
@@ -147,11 +164,13 @@ func (m *modelFleet) StartDeployment(name, protocol string) (int, func() error, 
 	m.batches[len(m.batches)-1] = append(m.batches[len(m.batches)-1], name)
 	relay := m.relays[name]
 	require.Zero(m.t, relay.deployTime, "two deploy commands run for %s", name)
-	if relay.defect != "command fails" && relay.defect != "does not restart" {
-		relay.deployTime, relay.nextBuild = time.Now(), Build{m.deployVersion, protocol}
-	}
-	isFailure := relay.defect == "command fails"
+	isFailure := relay.defect == "command fails" || relay.defect == "command restores"
 	return 1 + slices.Index(slices.Sorted(maps.Keys(m.relays)), name), func() error {
+		if relay.defect == "command restores" {
+			relay.deployTime, relay.nextBuild = time.Now(), Build{relay.build.Version, protocol}
+		} else if !isFailure && relay.defect != "does not restart" {
+			relay.deployTime, relay.nextBuild = time.Now(), Build{m.deployVersion, protocol}
+		}
 		if time.Sleep(startDelay); isFailure {
 			return errors.New("exit status 1")
 		}
@@ -160,8 +179,8 @@ func (m *modelFleet) StartDeployment(name, protocol string) (int, func() error, 
 }
 
 func (m *modelFleet) IsProcessRunning(processID int) bool {
-	deployTime := m.relays[slices.Sorted(maps.Keys(m.relays))[processID-1]].deployTime
-	return !deployTime.IsZero() && time.Since(deployTime) < startDelay
+	relay := m.relays[slices.Sorted(maps.Keys(m.relays))[processID-1]]
+	return relay.defect == "command hangs" || !relay.deployTime.IsZero() && time.Since(relay.deployTime) < startDelay
 }
 
 func (m *modelFleet) CheckHealth(names []string) error { return m.handleBatch(names) }
@@ -188,4 +207,23 @@ func (m *modelFleet) newRollout(version string) *Rollout {
 // listNames returns the sorted names of the relays that run version.
 func (m *modelFleet) listNames(version string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.relays)), func(name string) bool { return m.relays[name].build.Version != version })
+}
+
+// runUntilKilled returns at the kill, after which the run saves and starts nothing. Its deploy commands continue.
+func (m *modelFleet) runUntilKilled(killDelay time.Duration) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), killDelay)
+	defer cancel()
+	killed := m.newRollout("new")
+	saveState, result := killed.SaveState, make(chan error, 1)
+	killed.Output, killed.Options.CanaryDuration = io.Discard, 5*time.Second
+	killed.SaveState = func(state *State) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return saveState(state)
+	}
+	go func() { result <- killed.ReplaceRelays(ctx) }()
+	m.t.Cleanup(func() { require.ErrorContains(m.t, <-result, "interrupted") })
+	<-ctx.Done()
+	synctest.Wait()
 }

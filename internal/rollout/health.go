@@ -36,10 +36,17 @@ type observation struct {
 	Build
 	Address string `json:"address"`
 	// Time is when the answer that had Uptime had arrived, at the latest.
-	Time           time.Time     `json:"time"`
-	Uptime         time.Duration `json:"uptime_ns"`
-	NeighborNames  []string      `json:"neighbors"`
-	BroadcastCount int           `json:"broadcasts"`
+	Time   time.Time     `json:"time"`
+	Uptime time.Duration `json:"uptime_ns"`
+	links
+	BroadcastCount int `json:"broadcasts"`
+}
+
+// links are the working links of one process.
+type links struct {
+	NeighborNames []string `json:"neighbors"`
+	// DialedNames are the neighbors that its settings name, as far as they have not dialed first.
+	DialedNames []string `json:"dialed,omitempty"`
 }
 
 // snapshot is the mesh as the queries between startTime and endTime showed it.
@@ -47,19 +54,27 @@ type snapshot struct {
 	*planner
 	startTime, endTime time.Time
 	silentNames        []string
+	// answers has one element for each admin address.
+	answers []fleet.Relay
 }
 
 func newSnapshot(relays []fleet.Relay, startTime, endTime time.Time) snapshot {
-	return snapshot{newPlanner(relays), startTime, endTime, fleet.ListSilentPeers(relays)}
+	return snapshot{newPlanner(relays), startTime, endTime, fleet.ListSilentPeers(relays), relays}
 }
 
 // observeRelay requires that the relay has answered.
 func (s snapshot) observeRelay(name string) *observation {
 	relay := s.relays[name]
-	return &observation{
+	observed := &observation{
 		Build: getBuild(relay.Status), Address: relay.Address, Time: s.endTime, Uptime: relay.Status.Uptime,
-		NeighborNames: s.connectivity.ListNeighbors(name), BroadcastCount: relay.Status.Counts.AnnouncedBroadcasts,
+		links: links{NeighborNames: s.connectivity.ListNeighbors(name)}, BroadcastCount: relay.Status.Counts.AnnouncedBroadcasts,
 	}
+	for _, peer := range relay.Peers {
+		if peer.Dialer && peer.State == admin.PeerUp && !relay.Status.DiscoversPeers {
+			observed.DialedNames = append(observed.DialedNames, peer.Name)
+		}
+	}
+	return observed
 }
 
 // isSameProcess reports whether status, which was requested at queryTime or later, is of the observed process.
@@ -101,7 +116,8 @@ func (s snapshot) findReplacementProblem(name string, previous *observation, exp
 	neighborNames, expectedCount := s.connectivity.ListNeighbors(name), previous.BroadcastCount
 	for _, neighborName := range previous.NeighborNames {
 		neighbor := s.relays[neighborName]
-		isExpected := neighbor.Status != nil && neighbor.Status.GetState() != admin.StateDraining || slices.Contains(listExternalPeers(relay), neighborName)
+		isRunning := neighbor.Status != nil && neighbor.Status.GetState() != admin.StateDraining
+		isExpected := isRunning && isLinkConfigured(relay, neighbor, previous) || slices.Contains(listExternalPeers(relay), neighborName)
 		if isExpected && !slices.Contains(neighborNames, neighborName) {
 			return fmt.Sprintf("has no working link to %q", neighborName)
 		}
@@ -116,13 +132,32 @@ func (s snapshot) findReplacementProblem(name string, previous *observation, exp
 	return ""
 }
 
+// isLinkConfigured reports whether either end should restore a link that previous had. One that
+// was dialed to replace another address of a DNS name ends with its process, and nobody lists it then.
+func isLinkConfigured(successor, neighbor fleet.Relay, previous *observation) bool {
+	return slices.Contains(previous.DialedNames, neighbor.Status.Name) && !successor.Status.DiscoversPeers ||
+		slices.ContainsFunc(successor.Peers, func(peer admin.Peer) bool { return peer.Name == neighbor.Status.Name }) ||
+		slices.ContainsFunc(neighbor.Peers, func(peer admin.Peer) bool { return peer.Name == successor.Status.Name && peer.Dialer })
+}
+
+// isOutOfMesh reports whether an answering neighbor of the earlier process shows that the silent relay name has no link.
+func (s snapshot) isOutOfMesh(name string, earlier *observation) bool {
+	hasWitness := slices.ContainsFunc(earlier.NeighborNames, func(name string) bool { return s.relays[name].Status != nil })
+	return len(s.connectivity.ListNeighbors(name)) == 0 && (hasWitness || len(earlier.NeighborNames) == 0)
+}
+
+// hasClosedPort reports whether the host of an admin address has answered that nothing listens there.
+func (s snapshot) hasClosedPort(address string) bool {
+	return slices.ContainsFunc(s.answers, func(answer fleet.Relay) bool { return answer.Address == address && answer.IsRefused })
+}
+
 // findRegression returns what has gone wrong with the replaced relay since verified, or "".
 func (s snapshot) findRegression(name string, verified *observation) string {
 	relay := s.relays[name]
 	switch {
 	case relay.Status != nil && !verified.isSameProcess(relay.Status, s.startTime):
 		return "has restarted again"
-	case relay.Status != nil && relay.Status.GetState() == admin.StateCordoned:
+	case isCordoned(relay):
 		return ""
 	}
 	return describeState(relay)

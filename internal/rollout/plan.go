@@ -64,6 +64,13 @@ func newPlanner(relays []fleet.Relay) *planner {
 				p.unavailableCounts[member]++
 			}
 		}
+		neighborNames := p.connectivity.ListNeighbors(name)
+		for _, peerName := range listMeshPeers(relay) { // The loop above counts only the peers that answer and have a link.
+			if peer := p.relays[peerName]; !isReady(peer) && (peer.Status == nil || !slices.Contains(neighborNames, peerName)) {
+				p.groupSizes[group{name, p.tiers[peerName]}]++
+				p.unavailableCounts[group{name, p.tiers[peerName]}]++
+			}
+		}
 		if !isReady(relay) {
 			p.uncertainNames = append(p.uncertainNames, name)
 		}
@@ -76,21 +83,48 @@ func isReady(relay fleet.Relay) bool {
 	return relay.Status != nil && relay.Status.GetState() == admin.StateReady
 }
 
+func isCordoned(relay fleet.Relay) bool {
+	return relay.Status != nil && relay.Status.GetState() == admin.StateCordoned
+}
+
+// classifyRelays takes the peers of a silent relay to be those that list it.
 func classifyRelays(relays map[string]fleet.Relay) map[string]tier {
 	var peerCounts []int
+	silentPeerCounts := map[string]int{}
 	for _, relay := range relays {
 		peerCounts = append(peerCounts, len(relay.Peers))
+		for _, name := range listMeshPeers(relay) {
+			if relays[name].Status == nil {
+				silentPeerCounts[name]++
+			}
+		}
 	}
 	slices.Sort(peerCounts)
+	isHub := func(peerCount int) bool { return peerCount >= 2*max(1, peerCounts[(len(peerCounts)-1)/2]) }
 	tiers := map[string]tier{}
+	for name, peerCount := range silentPeerCounts {
+		if isHub(peerCount) {
+			tiers[name] = tierGateway
+		}
+	}
 	for name, relay := range relays {
-		if !relay.Status.NoTransit && len(relay.Peers) >= 2*max(1, peerCounts[(len(peerCounts)-1)/2]) {
+		if !relay.Status.NoTransit && isHub(len(relay.Peers)) {
 			tiers[name] = tierGateway
 		} else if len(listExternalPeers(relay)) > 0 {
 			tiers[name] = tierBorder
 		}
 	}
 	return tiers
+}
+
+// listMeshPeers includes the peers without a link. One that has never connected has its peer address as a name.
+func listMeshPeers(relay fleet.Relay) (names []string) {
+	for _, peer := range relay.Peers {
+		if !peer.External {
+			names = append(names, cmp.Or(peer.Name, peer.Address))
+		}
+	}
+	return names
 }
 
 func listExternalPeers(relay fleet.Relay) (names []string) {

@@ -37,6 +37,15 @@ func TestTwoTiersTakeAQuarterOfEachRegionAndThenTheGateways(t *testing.T) {
 	require.Equal(t, "143e 143e 143e 143e 6g 6g 6g 6g 1g 1g", strings.Join(descriptions, " "))
 }
 
+func TestDeadRelaysCountAsUnavailable(t *testing.T) {
+	m := newModelFleet(t, formatTiers(1, 16))
+	for _, name := range []string{"e00.00", "e00.01"} {
+		m.relays[name].isDead = true
+	}
+	batches, _ := planBatches(m, defaultLimits, false)
+	require.Equal(t, []string{"e00.02", "e00.03"}, batches[0])
+}
+
 func TestBatchMovesALimitedNumberOfPublicationsUnlessItHasOneRelay(t *testing.T) {
 	p := newPlanner(newModelFleet(t, formatTiers(1, 8)).CrawlRelays(t.Context()))
 	names := []string{"e00.00", "e00.01", "e00.02", "e00.03"}

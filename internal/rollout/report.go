@@ -18,7 +18,10 @@ func (r *Rollout) PrintPlan(ctx context.Context) error {
 	if err := r.discoverFleet(ctx); err != nil {
 		return err
 	}
-	if r.State.adoptGoal(r.Options.Goal) {
+	if err := r.adoptGoal(); err != nil {
+		return err
+	}
+	if r.isResumed {
 		r.display.printLine("resuming: %d replaced", len(r.State.listNames(phaseReplaced)))
 	}
 	relayCount, batchNumber := 0, 1

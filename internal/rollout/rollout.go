@@ -15,7 +15,7 @@ import (
 const pollInterval = 250 * time.Millisecond
 
 // ErrIncomplete is the result of a rollout that has replaced every relay that it could, but not all.
-var ErrIncomplete = errors.New("some relays were not replaced: repair them and run the same command again, or exclude them with --skip")
+var ErrIncomplete = errors.New("some relays were not replaced, or have been lost since: repair them and run the same command again, or exclude them with --skip")
 
 // Fleet queries admin servers, as *fleet.Crawler does.
 type Fleet interface {
@@ -25,8 +25,9 @@ type Fleet interface {
 
 // Operator runs the operator's programs, as Commands does.
 type Operator interface {
-	// StartDeployment begins to replace the relay name with a process that offers protocol.
-	StartDeployment(name, protocol string) (processID int, waitForExit func() error, err error)
+	// StartDeployment prepares to replace the relay name with a process that offers protocol. Nothing happens before
+	// the call of run, which returns the command's result, so processID can be saved first.
+	StartDeployment(name, protocol string) (processID int, run func() error, err error)
 	IsProcessRunning(processID int) bool
 	// CheckHealth judges the fleet after the replacement of names.
 	CheckHealth(names []string) error
@@ -60,8 +61,9 @@ type Rollout struct {
 	SaveState func(*State) error
 	Output    io.Writer
 
-	display display
-	mesh    snapshot
+	display   display
+	isResumed bool
+	mesh      snapshot
 	// hasAnswered and wasReady hold the relays that did so in any snapshot. wasReady loses a relay at its deployment.
 	hasAnswered, wasReady map[string]bool
 	// hasFailed holds the failures of this run. A later run tries those relays again.
@@ -79,10 +81,20 @@ func (r *Rollout) discoverFleet(ctx context.Context) error {
 	return r.checkPatterns()
 }
 
+// adoptGoal must follow discoverFleet.
+func (r *Rollout) adoptGoal() error {
+	if r.isResumed = r.State.adoptGoal(r.Options.Goal); r.State.IsLimitedToRecords && len(r.State.Records) == 0 {
+		return errNothingToRollBack
+	}
+	r.recordNames()
+	return nil
+}
+
 func (r *Rollout) refreshSnapshot(ctx context.Context) []fleet.Relay {
 	startTime := time.Now()
 	relays := r.Fleet.CrawlRelays(ctx)
 	r.mesh = newSnapshot(relays, startTime, time.Now())
+	r.recordNames()
 	for name, relay := range r.mesh.relays {
 		if r.hasAnswered[name] = true; isReady(relay) && r.State.Records[name] == nil {
 			r.wasReady[name] = true
@@ -101,24 +113,34 @@ func (r *Rollout) waitForMesh(ctx context.Context, deadline time.Time, findProbl
 	return problem, ctx.Err()
 }
 
-// ReplaceRelays runs the rollout. When ctx ends it starts nothing more, and running deploy commands continue.
+// ReplaceRelays runs the rollout. When ctx ends it starts nothing more, and waits for the running deploy commands.
 func (r *Rollout) ReplaceRelays(ctx context.Context) error {
 	if err := r.discoverFleet(ctx); err != nil {
 		return err
 	}
 	defer r.display.clearActivity()
+	if err := r.waitForEarlierCommands(ctx); err != nil {
+		return err
+	}
+	if err := r.adoptGoal(); err != nil {
+		return err
+	}
 	err := r.replaceBatches(ctx)
+	if err == nil {
+		_, err = r.waitForMesh(ctx, time.Now().Add(r.Options.ReadyTimeout), func() string { return describeProblems(r.findUnconfirmed()) })
+	}
 	if ctx.Err() != nil {
-		return errors.New("interrupted: running deploy commands continue, and the same command resumes the rollout")
+		return errors.New("interrupted: the same command resumes the rollout")
 	}
 	if err != nil {
 		err = fmt.Errorf("stopped: %w. The same command resumes the rollout, and --rollback reverts it", err)
 	}
 	remaining := r.classifyRemaining()
 	r.printSummary(remaining)
-	if r.State.IsFinished = err == nil && len(r.Options.OnlyPatterns) == 0; err == nil && len(remaining.obstacles) > 0 {
+	if err == nil && len(remaining.obstacles)+len(r.findUnconfirmed()) > 0 {
 		err = ErrIncomplete
 	}
+	r.State.IsFinished = err == nil && len(r.Options.OnlyPatterns) == 0
 	return errors.Join(err, r.SaveState(r.State))
 }
 
@@ -143,37 +165,6 @@ func (r *Rollout) replaceBatches(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// resumeState completes the batch of an interrupted run. A relay that it has not restarted is deployed again.
-func (r *Rollout) resumeState(ctx context.Context) error {
-	interrupted := r.State.listNames(phaseDeploying)
-	for _, name := range interrupted {
-		relay := r.State.Records[name]
-		for relay.DeployProcessID != 0 && time.Since(relay.DeployTime) < r.Options.DeployTimeout && r.Operator.IsProcessRunning(relay.DeployProcessID) {
-			r.display.showActivity(fmt.Sprintf("waiting: the earlier deploy command of %s, process %d", name, relay.DeployProcessID))
-			if !wait.Sleep(ctx, pollInterval) {
-				return ctx.Err()
-			}
-		}
-	}
-	isResumed := r.State.adoptGoal(r.Options.Goal)
-	if r.refreshSnapshot(ctx); !isResumed || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	r.display.printLine("resuming: %d replaced, %d interrupted", len(r.State.listNames(phaseReplaced)), len(interrupted))
-	for name, relay := range r.State.Records {
-		current := r.mesh.relays[name]
-		if relay.Phase == phaseDeploying && isReady(current) && relay.Process.isSameProcess(current.Status, r.mesh.startTime) {
-			relay.Phase = phasePending
-		} else if relay.Phase == phaseReplaced && current.Status != nil {
-			// The operator may have restarted it between the runs.
-			if relay.Process = r.mesh.observeRelay(name); r.getExpectedBuild(relay).findMismatch(relay.Process.Build) != "" {
-				relay.Phase = phasePending
-			}
-		}
-	}
-	return r.verifyBatch(ctx)
 }
 
 func (r *Rollout) isInCanary() bool {
@@ -205,6 +196,20 @@ func (r *Rollout) watchCanary(ctx context.Context) error {
 func (r *Rollout) findRegressions() map[string]string {
 	names := slices.DeleteFunc(r.State.listNames(phaseReplaced), func(name string) bool { return matchesAny(r.Options.SkipPatterns, name) })
 	return collectProblems(names, func(name string) string { return r.mesh.findRegression(name, r.State.Records[name].Process) })
+}
+
+// findUnconfirmed returns, by name, why a selected relay that was replaced is not known to run that build now.
+func (r *Rollout) findUnconfirmed() map[string]string {
+	return collectProblems(r.State.listNames(phaseReplaced), func(name string) string {
+		relay := r.mesh.relays[name]
+		switch {
+		case !r.isSelected(name):
+			return ""
+		case relay.Status == nil:
+			return describeState(relay)
+		}
+		return r.State.Records[name].Process.findMismatch(getBuild(relay.Status))
+	})
 }
 
 // checkFleet returns an error if the rollout must stop after batch.

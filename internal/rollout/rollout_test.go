@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -52,6 +51,7 @@ func TestDefectiveCanaryStopsTheRolloutAndIsRolledBackAlone(t *testing.T) {
 		"does not start":   "does not answer",
 		"is not ready":     `has the state "synchronizing"`,
 		"lacks a link":     `has no working link to "g00"`,
+		"lacks an entry":   `has no working link to "g00"`,
 		"lacks the table":  "announces 500 broadcasts, expected 1000",
 		"crashes":          "has restarted again",
 	} {
@@ -161,17 +161,7 @@ func TestBadHealthStopsTheRolloutButNotItsRollback(t *testing.T) {
 func TestRolloutThatIsKilledAtAnyTimeResumesWithoutASecondRestart(t *testing.T) {
 	for killDelay := 100 * time.Millisecond; killDelay < 35*time.Second; killDelay += 1300 * time.Millisecond {
 		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
-			ctx, cancel := context.WithTimeout(t.Context(), killDelay)
-			defer cancel()
-			killed := m.newRollout("new")
-			saveState := killed.SaveState
-			killed.Options.CanaryDuration, killed.SaveState = 5*time.Second, func(state *State) error {
-				if ctx.Err() != nil {
-					return ctx.Err()
-				}
-				return saveState(state)
-			}
-			require.ErrorContains(t, killed.ReplaceRelays(ctx), "interrupted")
+			m.runUntilKilled(killDelay)
 			deployed := slices.Concat(m.batches...)
 
 			resumed := m.newRollout("new")
@@ -222,7 +212,7 @@ func TestOneRelayThatDiesAfterItsReplacementIsReported(t *testing.T) {
 			m.relays["e00.01"].isDead = len(m.batches) > 2
 			return nil
 		}
-		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()))
+		require.ErrorIs(t, m.newRollout("new").ReplaceRelays(t.Context()), ErrIncomplete)
 		require.Contains(t, m.output.String(), "warning: unhealthy since their replacement: e00.01: does not answer")
 	})
 }

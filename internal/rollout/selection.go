@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -13,7 +14,7 @@ import (
 func matchesAny(patterns []string, name string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		isMatch, _ := path.Match(pattern, name) // checkPatterns has reported the error.
-		return isMatch
+		return isMatch || pattern == name       // An IPv6 address has brackets.
 	})
 }
 
@@ -30,18 +31,45 @@ func (r *Rollout) checkPatterns() error {
 	return nil
 }
 
-// listKnownNames omits the peers that are known only by an address. One is usually a dead relay whose name other relays report.
+// recordNames adds the relays of the snapshot to the state.
+func (r *Rollout) recordNames() {
+	if r.State.NamesByAddress == nil {
+		r.State.NamesByAddress = map[string]string{}
+	}
+	for _, name := range r.mesh.silentNames {
+		if identity.ValidateName(name) == nil {
+			r.State.NamesByAddress[name] = name
+		}
+	}
+	for _, answer := range r.mesh.answers {
+		if answer.Status != nil {
+			r.State.NamesByAddress[answer.Address] = answer.Status.Name
+		} else if answer.PeerName != "" {
+			r.State.NamesByAddress[answer.Address] = answer.PeerName
+		}
+	}
+}
+
+// listKnownNames has the admin address of a silent relay whose name nobody has reported.
 func (r *Rollout) listKnownNames() []string {
-	silentNames := slices.DeleteFunc(slices.Clone(r.mesh.silentNames), func(name string) bool { return identity.ValidateName(name) != nil })
-	names := slices.AppendSeq(slices.AppendSeq(silentNames, maps.Keys(r.hasAnswered)), maps.Keys(r.State.Records))
+	names := slices.Concat(slices.Collect(maps.Values(r.State.NamesByAddress)), slices.Collect(maps.Keys(r.hasAnswered)), slices.Collect(maps.Keys(r.State.Records)))
+	for _, answer := range r.mesh.answers {
+		if r.State.NamesByAddress[answer.Address] == "" {
+			names = append(names, admin.RedactAddress(answer.Address))
+		}
+	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+func (r *Rollout) isSelected(name string) bool {
+	return !matchesAny(r.Options.SkipPatterns, name) && (len(r.Options.OnlyPatterns) == 0 || matchesAny(r.Options.OnlyPatterns, name))
 }
 
 // listRemaining returns the selected relays that do not run the expected build yet.
 func (r *Rollout) listRemaining() []string {
 	return slices.DeleteFunc(r.listKnownNames(), func(name string) bool {
-		if matchesAny(r.Options.SkipPatterns, name) || len(r.Options.OnlyPatterns) > 0 && !matchesAny(r.Options.OnlyPatterns, name) {
+		if !r.isSelected(name) {
 			return true
 		}
 		if relay := r.State.Records[name]; relay != nil {
@@ -61,22 +89,25 @@ func (r *Rollout) selectNextBatch() []string {
 			limits.MaxBatchSize = count
 		}
 	}
-	var candidates, stopped []string
+	var candidates, stopped, unreachable []string
 	for _, name := range r.listRemaining() {
-		relay, wasDeployed := r.mesh.relays[name], r.State.Records[name] != nil
+		relay, deployed := r.mesh.relays[name], r.State.Records[name]
 		switch {
-		case r.hasFailed[name]:
-		case isReady(relay), wasDeployed && relay.Status != nil:
+		case r.hasFailed[name], isCordoned(relay):
+		case isReady(relay), deployed != nil && relay.Status != nil:
 			candidates = append(candidates, name)
-		case wasDeployed && len(r.mesh.connectivity.ListNeighbors(name)) == 0 && r.State.Records[name].Failure != "":
+		case deployed == nil || deployed.Failure == "" || !r.mesh.isOutOfMesh(name, deployed.Process):
+		case r.mesh.hasClosedPort(deployed.Process.Address):
 			stopped = append(stopped, name)
+		default:
+			unreachable = append(unreachable, name)
 		}
 	}
 	if len(stopped) > 0 { // A deployment has left them down, so their repair costs no redundancy.
-		if limits.MaxBatchSize > 0 {
-			return stopped[:min(len(stopped), limits.MaxBatchSize)]
-		}
-		return stopped
+		return stopped[:min(len(stopped), cmp.Or(limits.MaxBatchSize, len(stopped)))]
+	}
+	if len(unreachable) > 0 { // They may be serving clients behind a partition.
+		return unreachable[:1]
 	}
 	batch := r.mesh.selectBatch(candidates, limits, r.Options.IsRollback)
 	if len(batch) == 0 && len(candidates) > 0 && r.Options.AllowsDisruption {
@@ -100,7 +131,7 @@ func (r *Rollout) classifyRemaining() remainingRelays {
 		switch {
 		case r.hasFailed[name]:
 			return "failed: " + r.State.Records[name].Failure
-		case relay.Status == nil && len(r.mesh.connectivity.ListNeighbors(name)) == 0, relay.Status != nil && relay.Status.GetState() == admin.StateCordoned:
+		case relay.Status == nil && len(r.mesh.connectivity.ListNeighbors(name)) == 0, isCordoned(relay):
 			return obstacle
 		case !r.hasAnswered[name] && r.State.Records[name] == nil: // A recorded relay has answered in an earlier run.
 			return "has working links, but no admin address answers for it: check its admin-listen, --admin-template and --fleet"

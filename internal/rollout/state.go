@@ -20,17 +20,6 @@ const (
 	stateFormatVersion = 1
 )
 
-// Goal identifies a rollout. Running an equal one again resumes it.
-type Goal struct {
-	Command    []string `json:"command"`
-	Expected   Build    `json:"expected"`
-	IsRollback bool     `json:"rollback"`
-}
-
-func (g Goal) isEqual(other Goal) bool {
-	return slices.Equal(g.Command, other.Command) && g.Expected == other.Expected && g.IsRollback == other.IsRollback
-}
-
 // phase is how far the replacement of one relay has come.
 type phase string
 
@@ -54,6 +43,8 @@ type record struct {
 	// DeployTime and DeployProcessID are set while the deploy command may be running.
 	DeployTime      time.Time `json:"deploy_time,omitzero"`
 	DeployProcessID int       `json:"deploy_process_id,omitempty"`
+	// HasCommandSucceeded is set in phaseDeploying once the deploy command has exited with 0.
+	HasCommandSucceeded bool `json:"command_succeeded,omitempty"`
 	// Failure is set if the latest deployment may have left the relay down. Any other relay that is down is not deployed.
 	Failure string `json:"failure,omitempty"`
 }
@@ -67,26 +58,10 @@ type State struct {
 	Records         map[string]*record `json:"relays"`
 	// IsLimitedToRecords is set in the rollback of a recorded upgrade.
 	IsLimitedToRecords bool `json:"limited_to_relays"`
-}
-
-// adoptGoal resumes the recorded rollout if it has goal, and otherwise begins one. Relays that an unfinished
-// upgrade has touched keep their records, so that a rollback covers them whatever was tried in between.
-func (s *State) adoptGoal(goal Goal) (isResumed bool) {
-	if s.Goal.isEqual(goal) {
-		return true
-	}
-	records := map[string]*record{}
-	for name, relay := range s.Records {
-		if isRolledBack := s.Goal.IsRollback && relay.Phase == phaseReplaced; !isRolledBack && (goal.IsRollback || !s.IsFinished) {
-			if relay.Phase == phaseDeploying {
-				relay.Failure = "was interrupted"
-			}
-			records[name] = &record{Phase: phasePending, Original: relay.Original, Process: relay.Process, NeighborAddresses: relay.NeighborAddresses, Failure: relay.Failure}
-		}
-	}
-	isLimited := goal.IsRollback && (s.IsLimitedToRecords || !s.Goal.IsRollback && len(s.Goal.Command) > 0)
-	*s = State{FormatVersion: stateFormatVersion, Goal: goal, Records: records, IsLimitedToRecords: isLimited}
-	return false
+	// Finished is the upgrade that had finished when Goal began.
+	Finished upgrade `json:"finished_upgrade,omitzero"`
+	// NamesByAddress holds each relay that a run of Goal has seen, by its admin address or else its name. Its neighbors forget a dead one when they restart.
+	NamesByAddress map[string]string `json:"names_by_address,omitempty"`
 }
 
 // ExtendSeeds adds the recorded neighbors of each deployed relay in seeds, because its deployment may have left it down.
@@ -138,9 +113,11 @@ func (d Directory) LoadState() (*State, error) {
 	if state.FormatVersion != stateFormatVersion || state.Records == nil {
 		return nil, fmt.Errorf("%s: expected the state of a rollout with format_version %d, got %d", path, stateFormatVersion, state.FormatVersion)
 	}
-	for name, relay := range state.Records {
-		if relay == nil || relay.Process == nil {
-			return nil, fmt.Errorf("%s: relay %q has no member \"process\"", path, name)
+	for _, records := range []map[string]*record{state.Records, state.Finished.Records} {
+		for name, relay := range records {
+			if relay == nil || relay.Process == nil {
+				return nil, fmt.Errorf("%s: relay %q has no member \"process\"", path, name)
+			}
 		}
 	}
 	return state, nil

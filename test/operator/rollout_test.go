@@ -63,12 +63,19 @@ func TestRolloutFromOneSeedResumesAfterAKillAndRollsBack(t *testing.T) {
 	assert.Regexp(t, `found 2 relays.*\n.*batch 1: 1 edge \(canary\): a\n.*batch 2: 1 edge: b\n`, runCommand(t, 0, formatArguments("--dry-run")...))
 	assert.NoDirExists(t, "relaymesh-rollout")
 
+	require.NoError(t, os.WriteFile("a.hold", nil, 0o600))
 	require.NoError(t, os.WriteFile("b.hold", nil, 0o600))
+	interrupted := startProcess(t, formatArguments("--protocol", "v2")...)
+	require.Eventually(t, func() bool { return readWords("a.calls") == "v1 v2" }, waitTimeout, pollInterval)
+	require.NoError(t, interrupted.Signal(os.Interrupt))
+	interrupted.WaitForLog(t, "waiting for the result of 1 deploy command")
+	require.NoError(t, os.Remove("a.hold"))
+	interrupted.WaitForLog(t, "the same command resumes")
+
 	killed := exec.CommandContext(t.Context(), binaryPath, formatArguments("--protocol", "v2")...)
 	require.NoError(t, killed.Start())
-	require.Eventually(t, func() bool {
-		return readWords("b.calls") == "v1 v2" && strings.Contains(readWords("relaymesh-rollout/state.json"), "deploy_process_id")
-	}, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return readWords("b.calls") == "v1 v2" }, waitTimeout, pollInterval)
+	assert.Contains(t, readWords("relaymesh-rollout/state.json"), "deploy_process_id")
 	assert.Contains(t, runCommand(t, 1, formatArguments("--protocol", "v2")...), "another rollout is running")
 	require.NoError(t, killed.Process.Kill())
 	require.Error(t, killed.Wait())
@@ -76,7 +83,8 @@ func TestRolloutFromOneSeedResumesAfterAKillAndRollsBack(t *testing.T) {
 
 	assert.Regexp(t, `(?s)resuming: 1 replaced, 1 interrupted.*2 relays replaced, 0 remaining.* 2 with \S+ v2$`, runCommand(t, 0, formatArguments("--protocol", "v2")...))
 	assert.Regexp(t, `2 with \S+ v1$`, runCommand(t, 0, formatArguments("--rollback")...))
-	assert.Equal(t, []string{"v1 v2 v1", "v1 v2 v1"}, []string{readWords("a.calls"), readWords("b.calls")})
+	// The kill has lost the exit code for b, and its version does not show whether the command has worked.
+	assert.Equal(t, []string{"v1 v2 v1", "v1 v2 v2 v1"}, []string{readWords("a.calls"), readWords("b.calls")})
 }
 
 func TestRollbackRepairsTheSeedThatADeploymentLeftDown(t *testing.T) {

@@ -59,33 +59,38 @@ func (c *Crawler) QueryRelays(ctx context.Context, addresses []string) []Relay {
 // CrawlRelays returns the answer of each known address, and of the derived address of each peer for which none of them answers.
 func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 	relays := c.QueryRelays(ctx, c.addresses)
-	hasAnswered, isQueried := map[string]bool{}, map[string]bool{}
+	hasAnswered, isQueried, peerNames := map[string]bool{}, map[string]bool{}, map[string]string{}
 	for _, relay := range relays {
 		if isQueried[relay.Address] = true; relay.Status != nil {
 			hasAnswered[relay.Status.Name] = true
 		}
 	}
 	for expandedCount := 0; expandedCount < len(relays); {
-		var addresses, peerNames []string
+		var addresses []string
 		for _, relay := range relays[expandedCount:] {
 			for _, peer := range relay.Peers {
 				if hasAnswered[peer.Name] {
 					continue
 				}
-				if address := c.deriveAddress(peer); address != "" && !isQueried[address] {
-					isQueried[address], addresses, peerNames = true, append(addresses, address), append(peerNames, peer.Name)
+				address := c.deriveAddress(peer)
+				if peerNames[address] = cmp.Or(peerNames[address], peer.Name); address != "" && !isQueried[address] {
+					isQueried[address], addresses = true, append(addresses, address)
 				}
 			}
 		}
 		expandedCount = len(relays)
-		for index, relay := range c.QueryRelays(ctx, addresses) {
+		for _, relay := range c.QueryRelays(ctx, addresses) {
 			if relay.Status == nil {
-				relay.PeerName = peerNames[index]
 				relays = append(relays, relay)
 			} else if !hasAnswered[relay.Status.Name] { // Two peers may know one relay by different addresses.
 				hasAnswered[relay.Status.Name] = true
 				relays, c.addresses = append(relays, relay), append(c.addresses, relay.Address)
 			}
+		}
+	}
+	for index, relay := range relays {
+		if relay.Status == nil {
+			relays[index].PeerName = peerNames[relay.Address]
 		}
 	}
 	return relays

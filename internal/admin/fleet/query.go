@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,11 +20,13 @@ const maxConcurrentQueries = 256
 // Relay is the answer of one admin address. Status is nil if, and only if, Error is set.
 type Relay struct {
 	Address string `json:"address"`
-	// PeerName is the name of the peer from which a Crawler has derived Address.
-	PeerName string        `json:"peer_name,omitempty"`
-	Error    string        `json:"error,omitempty"`
-	Status   *admin.Status `json:"status,omitempty"`
-	Peers    []admin.Peer  `json:"peers,omitempty"`
+	// PeerName is the name of the peer from which a Crawler derives Address, if that has not answered.
+	PeerName string `json:"peer_name,omitempty"`
+	Error    string `json:"error,omitempty"`
+	// IsRefused means that the host has no process at Address. Any other Error says nothing about the relay.
+	IsRefused bool          `json:"-"`
+	Status    *admin.Status `json:"status,omitempty"`
+	Peers     []admin.Peer  `json:"peers,omitempty"`
 }
 
 // CheckAPIVersion returns an error unless the relay has answered, and serves events, audiences and histories.
@@ -90,7 +93,7 @@ func queryRelay(ctx context.Context, address string, timeout time.Duration) Rela
 	client := admin.Client{Address: address}
 	status, err := client.GetStatus(ctx)
 	if err != nil {
-		return Relay{Address: address, Error: err.Error()}
+		return Relay{Address: address, Error: err.Error(), IsRefused: errors.Is(err, syscall.ECONNREFUSED)}
 	}
 	peers, err := client.ListPeers(ctx)
 	if err != nil {

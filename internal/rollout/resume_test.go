@@ -1,0 +1,96 @@
+package rollout
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestInterruptedRunKeepsTheResultOfItsCommand(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e00.00"].defect = "command restores"
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorContains(t, m.newRollout("new").ReplaceRelays(ctx), "interrupted")
+		require.Equal(t, "exit status 1", m.newRollout("new").State.Records["e00.00"].Failure)
+	})
+}
+
+func TestRestartWithoutAResultOrAnotherVersionIsDeployedAgain(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e00.00"].defect = "command restores"
+		m.runUntilKilled(time.Second)
+		require.ErrorContains(t, m.newRollout("new").ReplaceRelays(t.Context()), "the canary has failed")
+		require.Equal(t, [][]string{{"e00.00"}}, m.batches)
+	})
+}
+
+func TestNoCommandStartsBesideOneThatHasOutlastedAKillAndItsTimeout(t *testing.T) {
+	for _, version := range []string{"new", "old"} {
+		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+			m.relays["e00.00"].defect = "command hangs"
+			m.runUntilKilled(time.Second)
+			require.ErrorContains(t, m.newRollout(version).ReplaceRelays(t.Context()), "e00.00, process 1, has exceeded --deploy-timeout")
+			require.Empty(t, m.batches)
+		})
+	}
+}
+
+func TestSilentRelaysAreNotTakenForStoppedOnes(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		trial := m.newRollout("new")
+		trial.Options.OnlyPatterns = []string{"e01.*"}
+		require.NoError(t, trial.ReplaceRelays(t.Context()))
+		for _, name := range append(m.listNames("new"), "g02", "g03") {
+			m.relays[name].isUnreachable = true
+		}
+		require.ErrorContains(t, m.newRollout("new").ReplaceRelays(t.Context()), "have become unhealthy")
+		require.ErrorIs(t, m.newRollout("new").ReplaceRelays(t.Context()), ErrIncomplete)
+		require.NotContains(t, slices.Concat(m.batches...), "e01.00")
+	})
+}
+
+func TestRelaysThatMayRunBehindAPartitionAreRepairedOneAtATime(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.handleBatch = func([]string) error {
+			for _, name := range m.listNames("new") {
+				m.relays[name].defect, m.relays[name].isUnreachable = "does not start", true
+			}
+			return nil
+		}
+		upgrade := m.newRollout("new")
+		upgrade.Options.CanaryCount = 0
+		require.ErrorContains(t, upgrade.ReplaceRelays(t.Context()), "have become unhealthy")
+		require.Error(t, m.newRollout("old").ReplaceRelays(t.Context()))
+		require.Equal(t, [][]string{{"e00.00"}}, m.batches)
+	})
+}
+
+func TestDeadRelayRemainsAfterItsNeighborsHaveForgottenIt(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e00.00"].isDead = true
+		for range 2 {
+			require.ErrorIs(t, m.newRollout("new").ReplaceRelays(t.Context()), ErrIncomplete)
+			require.Contains(t, m.output.String(), "not replaced: e00.00: does not answer")
+		}
+	})
+}
+
+func TestRelayThatWasRevertedBetweenTwoRunsIsReplacedAgain(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()))
+		m.relays["e00.00"].build.Version = "old"
+		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()))
+		require.Empty(t, m.listNames("old"))
+	})
+}
+
+func TestSpareLinkOfADNSNameIsNotExpectedAfterARestart(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["g00"].spareName = "g02"
+		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()), m.output.String())
+	})
+}
