@@ -14,7 +14,7 @@ type Class uint8
 const (
 	ClassEnds       Class = iota
 	ClassStarts           // Claims of publications that have just started, or that have subscribers.
-	ClassLateStarts       // First claims of publications that are younger than maxStartDelay.
+	ClassLateStarts       // First claims of publications that are younger than lease.MaxMemberAge.
 	ClassBulk             // Table transfers, reroutes, withdrawals, and ends that a live set has delivered.
 	ClassCount
 )
@@ -29,6 +29,8 @@ type cursor struct {
 	// The peer has the names of the entries before namedLength, and has said that it has those up to knownID.
 	namedLength uint32
 	knownID     uint64
+	// requestedLength is the length of the log at the peer's last request.
+	requestedLength uint32
 	// Unless isMixed, the peer holds each offered entry on the chain of key, so one message moves them all. key is 0 if it holds none.
 	key     chain.Key
 	isMixed bool
@@ -96,7 +98,8 @@ func (c *cursor) repeatClaims(start, end uint32) {
 }
 
 func (c *cursor) applyRemapping(remapping names.Remapping) {
-	if c.next, c.namedLength = remapping[c.next], remapping[c.namedLength]; c.backlog != nil {
+	c.next, c.namedLength, c.requestedLength = remapping[c.next], remapping[c.namedLength], remapping[c.requestedLength]
+	if c.backlog != nil {
 		for _, spans := range c.backlog.listSpans() {
 			spans.ApplyRemapping(remapping)
 		}

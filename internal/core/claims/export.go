@@ -1,17 +1,12 @@
 package claims
 
 import (
-	"time"
-
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/names"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
-
-// maxStartDelay is the age up to which a publication's first claims are in ClassLateStarts. A start that overload has
-// made late must pass table transfers and reroutes too, or it would wait for all of them at each further hop.
-const maxStartDelay = 30 * time.Second
 
 // Encoder expresses updates in one version of the protocol. Chains exclude this relay.
 type Encoder interface {
@@ -39,14 +34,10 @@ func (p *Peer) HasUpdates(class Class) bool {
 
 // EncodeUpdates serves the cursors of one class in turn, until the encoder is full. Table.Review must precede it.
 func (p *Peer) EncodeUpdates(class Class, encoder Encoder) {
-	t, now := p.table, p.table.clock.Now
 	if class == ClassStarts {
 		p.encodeUpstreamEnds(encoder)
 	}
-	x := exporter{
-		encoder: encoder, class: class,
-		minStartID: t.Publishers.GetClockID(now - timing.NewPublicationAge), minLateStartID: t.Publishers.GetClockID(now - maxStartDelay),
-	}
+	x := exporter{encoder: encoder, class: class}
 	queue, servedCount := &p.queues[class], 0
 	for ; servedCount < len(*queue) && !encoder.IsFull(); servedCount++ {
 		x.cursor, x.route = (*queue)[servedCount], nil
@@ -63,9 +54,8 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) {
 // exporter brings one peer's view of one origin up to date.
 type exporter struct {
 	*cursor
-	encoder                    Encoder
-	class                      Class
-	minStartID, minLateStartID uint64
+	encoder Encoder
+	class   Class
 	// route is that of the last entry. Its chain is checked once for a run of entries.
 	route  *route
 	action action
@@ -228,8 +218,8 @@ func (x *exporter) encodeClaim(position uint32) {
 		x.isMixed = x.isMixed || x.route.isOffered(e)
 		return
 	}
-	class := x.getClass(e)
-	isNameKnown := position < x.namedLength || e.ID <= x.knownID && class != ClassStarts
+	class := x.getClass(e, position)
+	isNameKnown := position < x.namedLength || e.ID <= x.knownID && class != ClassStarts && (!o.isLocal() || o.table.Publishers.IsExclusiveID(e.ID))
 	if position < x.namedLength && class == ClassLateStarts {
 		class = ClassBulk
 	}
@@ -246,12 +236,18 @@ func (x *exporter) encodeClaim(position uint32) {
 	x.isMixed, x.key = x.isMixed || o.twinCount > 0 || x.holdsClaims() && x.key != x.route.key, x.route.key
 }
 
-// getClass judges a publication by the age of its ID.
-func (x *exporter) getClass(e *names.Entry) Class {
-	switch {
-	case e.ID < x.minLateStartID || publisher.IsBulkID(e.ID) && (e.Flags&flagUniqueID != 0 || x.origin.isLocal()):
+// getClass judges a publication by its age. One that no live set has listed has just started if it has arrived since the peer's request.
+func (x *exporter) getClass(e *names.Entry, position uint32) Class {
+	if e.Flags&flagUniqueID == 0 {
+		if position < max(x.requestedLength, x.namedLength) {
+			return ClassBulk
+		}
+		return ClassStarts
+	}
+	switch age := x.origin.findMemberAge(e.ID); {
+	case age >= lease.MaxMemberAge || publisher.IsBulkID(e.ID):
 		return ClassBulk
-	case e.ID < x.minStartID:
+	case age > timing.NewPublicationAge:
 		return ClassLateStarts
 	}
 	return ClassStarts

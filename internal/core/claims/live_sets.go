@@ -44,20 +44,20 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	case member.Handle == 0:
 		o.listedAt = t.clock.Now
 		o.recordMemberAge(set, member.ID)
-		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the set. A member of another process's set is another publication.
-			if member.Handle = p.getHandle(); !o.isLocal() {
-				o.removeByID(p)
-			}
-		}
+		o.linkNewMember(set, member)
 	}
 	switch p := t.getByHandle(member.Handle); {
 	case p == nil && member.State.IsStamped():
 		o.awaitClaims()
 	case p != nil:
 		p.setState(set, member.State)
-		if o.requestReview(); p.cancelWait() {
-			t.reportChange(p)
-		}
+		o.reportMemberChange(p)
+	}
+}
+
+func (o *origin) reportMemberChange(p *Publication) {
+	if o.requestReview(); p.cancelWait() {
+		o.table.reportChange(p)
 	}
 }
 
@@ -72,6 +72,7 @@ func (t *Table) ApplyLiveSets() {
 		}
 	}
 	t.departures = truncateQueue(t.departures)
+	t.endContestedPublications()
 	t.reportBatchedChanges()
 }
 
@@ -148,7 +149,7 @@ func (t leaseListener) HandleRemovedSet(set *lease.Set) {
 	o.updateProxyIndex()
 	for _, member := range set.ListMembers() {
 		if member.Handle != 0 {
-			o.addByID(t.getByHandle(member.Handle))
+			o.unlinkMember(&member)
 		}
 	}
 }

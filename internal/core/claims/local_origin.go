@@ -84,7 +84,10 @@ func (o localTable) AppendRecords(records []publisher.Record, name []byte) []pub
 	return records
 }
 
-func (o localTable) HasID(id uint64) bool     { return o.byID[id] != nil }
+func (o localTable) HasID(id uint64) bool {
+	return o.byID[id] != nil || len(o.sets) > 1 && o.countListingSets(id) > 0
+}
+
 func (o localTable) GetName(id uint64) string { return o.byID[id].GetName() }
 
 func (o localTable) StartPublication(name []byte, id uint64, run publisher.Run) error {

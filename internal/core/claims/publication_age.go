@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -25,6 +27,18 @@ func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
 		o.oldMembers.maxID = 0
 	}
 	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now, set.GetHeardAt(chain.MaxHops) > timing.Never}
+}
+
+// findMemberAge returns about how long ago id has joined a live set, or at least lease.MaxMemberAge.
+func (o *origin) findMemberAge(id uint64) timing.Time {
+	if o.table.clock.Now-o.listedAt < lease.MaxMemberAge {
+		for _, set := range slices.Backward(o.sets) {
+			if member := set.FindMember(id); member != nil {
+				return member.GetAge(o.table.clock.Now)
+			}
+		}
+	}
+	return lease.MaxMemberAge
 }
 
 // isReceivingOldMembers bounds the use of oldMembers.maxID, which exceeds later IDs if it was minted above a sibling's.

@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/names"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -59,9 +61,9 @@ func (t *Table) FindID(originID, id uint64) *Publication {
 	return nil
 }
 
-// findID does not find a publication that a live set has ended, unless it is local.
+// findID does not find a publication that a live set has ended, unless it is local. It prefers the latest process.
 func (o *origin) findID(id uint64) *Publication {
-	for _, set := range o.sets {
+	for _, set := range slices.Backward(o.sets) {
 		if member := set.FindMember(id); member != nil && member.Handle != 0 {
 			return o.table.getByHandle(member.Handle)
 		}
@@ -106,13 +108,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 	} else {
 		p.joinSiblings(first)
 	}
-	for _, set := range o.sets {
-		if member := set.FindMember(id); member != nil && member.Handle == 0 && !set.IsProxy {
-			member.Handle = p.getHandle()
-			p.setState(set, member.State)
-		}
-	}
-	if !p.HasUniqueID() || o.isLocal() { // The live set of a previous process can have a local ID.
+	if !o.linkNamedPublication(p) || o.isLocal() {
 		o.assignOrdinal(p)
 		o.addByID(p)
 	}

@@ -81,8 +81,10 @@ type Table struct {
 	reportsAllRoutes  bool
 	statistics        Statistics
 	departures        []*Publication
-	prefetchSum       int // Never read; see prefetch.go.
-	batch             claimBatch
+	// contestedPublications, like departures, wait for the end of ApplyLiveSets.
+	contestedPublications []*Publication
+	prefetchSum           int // Never read; see prefetch.go.
+	batch                 claimBatch
 }
 
 // schedule says when each origin is reviewed.

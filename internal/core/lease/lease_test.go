@@ -48,6 +48,8 @@ func (r *relay) HandleMemberChange(_ *lease.Set, member *lease.Member) {
 
 func (r *relay) HandleRenewal(*lease.Set) {}
 
+func (r *relay) HandleDoubtedMember(*lease.Set, *lease.Member) {}
+
 func (r *relay) HandleExpediteRequest(*lease.Set, bool) {}
 
 func (*relay) HandleOutranked(_, _ uint64) {}

@@ -12,8 +12,9 @@ import (
 type Member struct {
 	ID uint64
 	// Handle belongs to the Listener. It is 0 for a new member.
-	Handle uint32
-	State  State
+	Handle   uint32
+	State    State
+	joinedAt tickCount
 }
 
 // memberList is sorted by ID. An origin mints ascending IDs, so a start is an append and
@@ -31,6 +32,8 @@ type memberList struct {
 func (l *memberList) findPosition(id uint64, cursor *int) (position int, isFound bool) {
 	if *cursor < len(l.members) && l.members[*cursor].ID == id {
 		position, isFound = *cursor, true
+	} else if previous := uint(*cursor - 1); previous < uint(len(l.members)) && l.members[previous].ID == id {
+		return int(previous), true
 	} else if position, isFound = l.unsorted[id]; isFound {
 		return position, true
 	} else if count := len(l.members) - len(l.unsorted); count == 0 || l.members[count-1].ID < id {

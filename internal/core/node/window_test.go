@@ -23,3 +23,19 @@ func TestStartPassesATableThatAnOverloadedPeerReadsSlowly(t *testing.T) {
 	m.AdvanceUntil(2*time.Second, "the start has passed the table", func() bool { return reader.FindAnnounced("new") != nil })
 	m.AdvanceUntil(12*time.Second, "the table has arrived at the reader's rate", func() bool { return reader.CountAnnounced() == 20_001 })
 }
+
+func TestStartPassesATableWhateverTheWallClockOfItsOrigin(t *testing.T) {
+	for _, clockStep := range []time.Duration{-time.Minute, time.Minute} {
+		m := nodetest.NewMesh(t, 3)
+		origin, reader := m.Relays[0], m.Relays[2]
+		origin.RestartWithClockStep(clockStep)
+		m.AddLink(0, 1, false)
+		origin.Publish(nodetest.GenerateNames(0, 10_000)...)
+		m.AdvanceTime(7 * time.Second)
+		m.AddLink(1, 2, true).BytesPerSecond = 100_000
+		m.AdvanceTime(time.Second)
+
+		origin.AddPublisher().Publish("new")
+		m.AdvanceUntil(2*time.Second, "the start has passed the table", func() bool { return reader.FindAnnounced("new") != nil })
+	}
+}

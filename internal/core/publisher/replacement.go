@@ -27,7 +27,14 @@ func (r *Registry) restoreRanks() {
 func (r *Registry) replaceID(id, rankID uint64, kind Run, extraSiblings ...Record) {
 	p := r.publications[id]
 	name := []byte(r.table.GetName(id))
-	newID := r.ids.mintRankedID(rankID, append(r.listRecords(name), extraSiblings...), p.session.countStart(name))
+	siblings, isBulk := append(r.listRecords(name), extraSiblings...), p.session.countStart(name)
+	var newID uint64
+	if replaced := findRank(rankID, p.run, siblings); rankID != 0 && replaced.isStandby() {
+		newID = r.ids.mintStandbyID(replaced, siblings, isBulk)
+	}
+	if newID == 0 {
+		newID = r.ids.mintID(siblings, isBulk)
+	}
 	if p.run = p.run.replaceKind(kind); r.table.StartPublication(name, newID, p.run) != nil {
 		if kind == runRestarted {
 			p.session.endPublication(p)

@@ -102,7 +102,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	isGated := s.findStartGate(name, records) > s.echoedAt
 	hasJustEnded := slices.ContainsFunc(records, func(record Record) bool { return record.Gate == r.clock.Now })
 	run, continuedID := s.findRun(records, hopID)
-	id := r.ids.mintRankedID(continuedID, records, s.countStart(name))
+	id, run := r.ids.mintContinuedID(continuedID, run, records, s.countStart(name))
 	if err := r.table.StartPublication(name, id, run); err != nil {
 		return err
 	}

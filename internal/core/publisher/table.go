@@ -11,7 +11,7 @@ import (
 type Table interface {
 	// AppendRecords appends the publications of name at all origins, and those that have ended within timing.Retention.
 	AppendRecords(records []Record, name []byte) []Record
-	// HasID includes the publications that have ended within timing.Retention.
+	// HasID includes the publications that have ended within timing.Retention, and the live sets of other processes of this relay.
 	HasID(id uint64) bool
 	// GetName returns a string that is valid until the next tick.
 	GetName(id uint64) string

@@ -71,7 +71,7 @@ const (
 
 // Several publishers of one name.
 const (
-	// NewPublicationAge is the age, by its ID, up to which a publication has just started rather than become reachable.
+	// NewPublicationAge is the age up to which a publication has just started rather than become reachable.
 	NewPublicationAge = 3 * time.Second
 	// TakeoverDelay lets publications that become reachable together cause one restart.
 	TakeoverDelay = time.Second
