@@ -38,7 +38,9 @@ type reader struct {
 func (d *reader) attachTo(r *replica) {
 	d.replica, d.requestTime, d.progressTime, d.isReady = r, r.node.now, r.node.now, false
 	r.readers, d.pending = append(r.readers, d), d.initialPending[:0]
-	r.departure.isDisplaced = false
+	if r.departure.isDisplaced = false; r.writer != nil {
+		r.writer.handleAttachment(d)
+	}
 	r.node.statistics.SubscriptionCount++
 	r.track.requestReview()
 }
@@ -47,6 +49,12 @@ func (d *reader) detachFromReplica(cause departure) {
 	r := d.replica
 	if r == nil {
 		return
+	}
+	if r.writer != nil {
+		r.writer.handleDeparture(d, cause)
+	}
+	if !cause.isDisplaced && r.node.now < r.departure.lingerEnd {
+		cause.isDisplaced, cause.head = r.departure.isDisplaced, r.departure.head
 	}
 	cause.isInterrupted = cause.isInterrupted || r.departure.isInterrupted && r.node.now < r.departure.lingerEnd
 	cause.lingerEnd = max(cause.lingerEnd, r.departure.lingerEnd)
@@ -198,7 +206,7 @@ func (d *reader) recordProgress(taken Record) {
 	d.takenEnd = taken.Range.End
 	d.progressTime = d.replica.node.now
 	if d.replica.writer != nil {
-		d.replica.writer.removeUnsent(taken)
+		d.replica.writer.handleDelivery(taken)
 	}
 }
 

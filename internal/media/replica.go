@@ -275,7 +275,7 @@ func (r *replica) releaseIfExpired() bool {
 	r.node.statistics.LogCount--
 	r.cache = cache{}
 	if r.writer != nil {
-		r.writer.source.writers = removeElement(r.writer.source.writers, r.writer)
+		r.writer.handleRelease()
 	}
 	return true
 }

@@ -73,6 +73,11 @@ func (s *Source) AddPublication(publication Publication, origin *Session) {
 	s.node.HandleRouteChange(s.config.Broadcast)
 }
 
+// HasSource reports whether a Source of broadcast has publication. That includes a closed one, until it expires.
+func (n *Node) HasSource(broadcast string, publication Publication) bool {
+	return slices.ContainsFunc(n.sources[broadcast], func(s *Source) bool { return hasPublication(s.publications, publication) })
+}
+
 // serveQuery answers a query that the node's replicas do not, or asks for a new log.
 func (s *Source) serveQuery(q *query) {
 	w := s.findNewestWriter(q.Track.Name)
@@ -130,6 +135,7 @@ func (s *Source) answerDemand(trackName string, outcome reply) {
 func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	if previous := s.findNewestWriter(trackName); previous != nil {
 		previous.End(EndStopped, 0)
+		previous.handleSuccessor()
 	}
 	previous := s.endedLogs[trackName]
 	if previous.isStopped {

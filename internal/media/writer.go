@@ -13,7 +13,7 @@ var ErrLogEnded = errors.New("the log has ended")
 // WriterConfig configures a Writer.
 type WriterConfig struct {
 	Header LogHeader
-	// OnChange is called when HasDemand, GetPreferences or GetResult has a new result, or GetUnsentBytes a lower one.
+	// OnChange is called when HasDemand, GetPreferences, GetResult or IsResultFinal has a new result, or GetUnsentBytes a lower one.
 	OnChange func()
 	// CanRefetch keeps readers of a live log waiting for evicted positions, and those before Header.FirstGroup. OnChange is called
 	// while ListMissingRanges has any. The caller then writes them again, or calls ReportMissing.
@@ -48,7 +48,13 @@ type Writer struct {
 	offeredTo, acknowledgedBy []*Session
 	offerTime, progressTime   timing.Time
 	hasLostObject             bool
-	result                    Result
+	result                    Result // Without regard to displacement.
+	displacement              displacement
+	isReleased                bool // The node has dropped the log.
+
+	// resumptionTime is when the ended log last got another origin or session, or 0.
+	resumptionTime timing.Time
+	sentAfterEnd   RangeSet
 }
 
 // AppendObject adds object to the open group, or starts the next group with it. It fails after End, and above MaxObjectBytes.
@@ -109,6 +115,7 @@ func (w *Writer) End(reason EndReason, code uint64) {
 	r.storeRecord(MakeEndRecord(w.next, reason, code))
 	r.evicted = r.subtractKnown(RangeSet{allPositions})
 	w.offeredTo, w.progressTime = nil, r.node.now
+	w.recordFinalReaders()
 }
 
 // HasDemand reports whether the log has a subscriber, or may soon have one again. Otherwise the caller ends it with EndStopped.
@@ -122,7 +129,24 @@ func (w *Writer) GetUnsentBytes() int { return w.unsentBytes }
 
 // GetResult returns ResultPending until the log has ended and its origins have acknowledged it, or SettleTimeout has passed without
 // progress, which gives ResultUnknown. ResultMissing means that a limit dropped an object, or that it followed a takeover.
-func (w *Writer) GetResult() Result { return w.result }
+func (w *Writer) GetResult() Result {
+	if w.result != ResultPending && w.isWithheld() {
+		return ResultMissing
+	}
+	return w.result
+}
+
+// IsResultFinal is false while GetResult is pending, or would improve if the publication were announced again.
+func (w *Writer) IsResultFinal() bool {
+	return w.result != ResultPending && (!w.isWithheld() || w.isReleased)
+}
+
+func (w *Writer) handleRelease() {
+	w.source.writers, w.isReleased = removeElement(w.source.writers, w), true
+	if w.isWithheld() {
+		callIfSet(w.onChange)
+	}
+}
 
 // ListEvictedRanges returns the positions that have no record here, and will get none unless they are written again.
 func (w *Writer) ListEvictedRanges() RangeSet { return w.replica.subtractKnown(w.replica.evicted) }
@@ -154,10 +178,21 @@ func (w *Writer) expectSubscriber() {
 }
 
 func (w *Writer) handleNewPublication() {
-	w.replica.publications, w.offeredTo, w.progressTime = w.source.publications, nil, w.replica.node.now
+	if w.replica.publications, w.offeredTo = w.source.publications, nil; w.replica.hasEnded() {
+		w.resumptionTime = w.replica.node.now
+	}
 	w.replica.track.requestReview()
 	if w.hasDemand {
 		w.expectSubscriber()
+	}
+}
+
+// handleDelivery is called for each record that a reader takes.
+func (w *Writer) handleDelivery(record Record) {
+	if w.removeUnsent(record); w.replica.hasEnded() && !w.sentAfterEnd.Contains(record.Range.Start) {
+		w.sentAfterEnd.Add(record.Range)
+		w.sentAfterEnd.limitByMerging(MaxRanges)
+		w.progressTime = w.replica.node.now
 	}
 }
 
@@ -203,8 +238,11 @@ func (w *Writer) reviewState() {
 	}
 	hadDemand, preferences, result := w.hasDemand, w.preferences, w.result
 	for _, d := range r.readers {
-		w.progressTime = max(w.progressTime, d.progressTime)
+		if w.resumptionTime == 0 {
+			w.progressTime = max(w.progressTime, d.progressTime)
+		}
 	}
+	w.reviewDisplacement()
 	if len(r.readers) > 0 {
 		w.preferences, w.isInterrupted = r.combinePreferences(), false
 		w.forgetUnrequested()
@@ -273,12 +311,25 @@ func (w *Writer) computeResult() Result {
 	isHandedOver := len(origins) == 0 || slices.Contains(w.acknowledgedBy, origins[len(origins)-1])
 	awaitsOrigin := slices.ContainsFunc(origins, func(s *Session) bool { return !s.isClosed && !slices.Contains(w.acknowledgedBy, s) })
 	switch {
-	case (!isHandedOver || awaitsOrigin) && !r.track.isDue(w.progressTime+SettleTimeout):
+	case (!isHandedOver || awaitsOrigin) && !r.track.isDue(w.getSettleTime()):
 		return ResultPending
-	case w.hasLostObject || r.departure.isDisplaced && r.departure.head.IsBefore(r.head):
+	case w.hasLostObject:
 		return ResultMissing
 	case !isHandedOver:
 		return ResultUnknown
 	}
 	return ResultComplete
+}
+
+// getSettleTime returns when the writer gives up. A later session may fail like the one before it, and
+// receive the same records in vain. So unless it takes others, it postpones that only while it is open.
+func (w *Writer) getSettleTime() timing.Time {
+	settleTime := w.progressTime + SettleTimeout
+	for _, d := range w.replica.readers {
+		settleTime = max(settleTime, d.progressTime+SettleTimeout)
+	}
+	if origins := w.source.origins; !origins[len(origins)-1].isClosed {
+		settleTime = max(settleTime, w.resumptionTime+maxAcknowledgementDelay)
+	}
+	return settleTime
 }

@@ -1,6 +1,7 @@
 package moqclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -40,14 +41,8 @@ func ConvertResult(result media.Result) error {
 
 // deliveryState sums up the results of a Publisher's logs.
 type deliveryState struct {
-	firstError  atomic.Pointer[error]
+	firstError  error // Of the final results. It belongs to the loop.
 	wasAccepted atomic.Bool
-}
-
-func (d *deliveryState) settleLog(err error) {
-	if err != nil {
-		d.firstError.CompareAndSwap(nil, &err)
-	}
 }
 
 // HasPendingLogs reports whether a Producer is running, or its frames await their acknowledgement.
@@ -59,10 +54,13 @@ func (p *Publisher) HasPendingLogs() (hasLogs bool) {
 // WasAccepted reports whether a relay has ever bound one of the names, or subscribed to one.
 func (p *Publisher) WasAccepted() bool { return p.delivery.wasAccepted.Load() }
 
-// GetDeliveryError returns the first cause for which frames of a subscribed track may not have reached a relay, or nil.
-func (p *Publisher) GetDeliveryError() error {
-	if err := p.delivery.firstError.Load(); err != nil {
-		return *err
-	}
-	return nil
+// GetDeliveryError returns a cause for which frames of a subscribed track may not have reached a relay, or nil.
+func (p *Publisher) GetDeliveryError() (err error) {
+	p.endpoint.loop.Call(func() {
+		err = p.delivery.firstError
+		for w := range p.endpoint.failedWriters {
+			err = cmp.Or(err, w.getDeliveryError())
+		}
+	})
+	return err
 }

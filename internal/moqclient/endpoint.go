@@ -18,6 +18,8 @@ type endpoint struct {
 	latestLink *mediaLink
 	routes     map[string]*viewerRoute   // By name.
 	writers    map[*TrackWriter]struct{} // Those without a result.
+	// failedWriters have an error that the return of their viewers would revoke.
+	failedWriters map[*TrackWriter]struct{}
 	// nextGroup is above every group number that a Producer has used. Other relays discard a number that recurs.
 	nextGroup uint64
 }
@@ -31,6 +33,7 @@ type viewerRoute struct {
 
 func newEndpoint() *endpoint {
 	e := &endpoint{loop: driver.NewLoop(), routes: map[string]*viewerRoute{}, writers: map[*TrackWriter]struct{}{}}
+	e.failedWriters = map[*TrackWriter]struct{}{}
 	e.node = media.NewNode(media.Config{Router: e, MaxBytes: maxCacheBytes, MaxLogBytes: maxCacheBytes, ForwardsMaxLatency: true}, 0)
 	e.adapter = lite.NewAdapter(e.node)
 	e.loop.SetMachine(e.node)

@@ -2,6 +2,7 @@ package moqclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,7 @@ type TrackWriter struct {
 	spareQueue             []*media.Object
 	nextGroup              uint64
 	isGroupOpen, hasFrames bool
+	isSettled              bool // Its final result has been counted.
 }
 
 // startProducer answers a demand for trackName.
@@ -168,9 +170,15 @@ func (w *TrackWriter) reviewWriter() {
 		w.endLog(media.EndStopped, 0)
 	}
 	p := w.source.publisher
-	if _, isPending := p.endpoint.writers[w]; isPending && w.writer.GetResult() != media.ResultPending {
-		delete(p.endpoint.writers, w)
-		p.delivery.settleLog(w.getDeliveryError())
+	if w.isSettled || w.writer.GetResult() == media.ResultPending {
+		return
+	}
+	delete(p.endpoint.writers, w)
+	if w.isSettled = w.writer.IsResultFinal(); w.isSettled {
+		delete(p.endpoint.failedWriters, w)
+		p.delivery.firstError = cmp.Or(p.delivery.firstError, w.getDeliveryError())
+	} else {
+		p.endpoint.failedWriters[w] = struct{}{}
 	}
 }
 

@@ -1,0 +1,62 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// displacement is what a writer knows of the viewers that a takeover has removed from its log.
+type displacement struct {
+	isDisplaced bool
+	head        Position    // Where they stopped.
+	time        timing.Time // When the writer learned of that.
+	// finalReaders are the subscriptions that were open at the end of the log, and have been neither displaced nor interrupted.
+	finalReaders []*reader
+}
+
+// handleAttachment is called for a new reader. An origin also subscribes to an ended log without viewers, to fetch what it is offered.
+func (w *Writer) handleAttachment(d *reader) {
+	w.displacement.isDisplaced = w.displacement.isDisplaced && w.replica.hasEnded() && d.isSubscription()
+}
+
+func (w *Writer) handleDeparture(d *reader, cause departure) {
+	s := &w.displacement
+	if cause.isDisplaced {
+		s.isDisplaced, s.head, s.time = true, cause.head, w.replica.node.now
+	}
+	if cause.isDisplaced || cause.isInterrupted {
+		s.finalReaders = removeElement(s.finalReaders, d)
+	}
+}
+
+// reviewDisplacement ends a displacement if another origin still reads the live log, as after a move.
+func (w *Writer) reviewDisplacement() {
+	s := &w.displacement
+	continuesLog := func(d *reader) bool { return d.isSubscription() && d.progressTime > s.time }
+	s.isDisplaced = s.isDisplaced && (w.replica.hasEnded() || !slices.ContainsFunc(w.replica.readers, continuesLog))
+}
+
+func (w *Writer) recordFinalReaders() {
+	w.displacement.finalReaders = slices.DeleteFunc(slices.Clone(w.replica.readers), func(d *reader) bool { return !d.isSubscription() })
+}
+
+// handleSuccessor is called when a viewer demands the next log of the track, so the
+// publication is announced again. The displaced viewers then fetch the rest of this one first.
+func (w *Writer) handleSuccessor() {
+	if r := w.replica; w.isWithheld() && !r.evicted.Overlaps(Range{w.displacement.head, r.head}) {
+		w.displacement.isDisplaced, r.useTime = false, r.node.now
+		callIfSet(w.onChange)
+	}
+}
+
+// isWithheld reports whether objects followed a takeover of the name, and no viewer has returned for them.
+func (w *Writer) isWithheld() bool {
+	s := &w.displacement
+	return s.isDisplaced && len(s.finalReaders) == 0 && s.head.IsBefore(w.replica.head)
+}
+
+func (d *reader) isSubscription() bool {
+	_, isRemote := d.owner.(*Subscription)
+	return isRemote
+}

@@ -1,0 +1,110 @@
+package media
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// startTakeover returns a path whose publisher has written one group before a takeover, and one after it.
+func startTakeover(t *testing.T) *testPath {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
+	p.runUntilIdle()
+	p.publisher.writeGroups(1, 10)
+	return p
+}
+
+func TestFailbackRevokesTheErrorOfARetainedLog(t *testing.T) {
+	for absence, expected := range map[time.Duration]Result{Retention - RetryInterval: ResultComplete, 2 * Retention: ResultMissing} {
+		p := startTakeover(t)
+		first := p.publisher.Writer
+		first.End(EndStopped, 0)
+		p.runUntilIdle()
+		require.Equal(t, ResultMissing, first.GetResult())
+		require.False(t, first.IsResultFinal())
+		p.advanceTime(absence)
+		p.viewer.SetAnnounced(p.publisher.publication)
+		p.runUntilIdle()
+		require.Equal(t, expected, first.GetResult())
+		require.True(t, first.IsResultFinal())
+		require.Equal(t, expected == ResultComplete, p.viewer.getReception().objectCount == 4)
+	}
+}
+
+func TestFailbackRevokesTheErrorOfALogThatWasCompletedDuringTheTakeover(t *testing.T) {
+	p := startTakeover(t)
+	first := p.publisher.Writer
+	first.End(EndCompleted, 0)
+	p.advanceTime(RetryInterval)
+	p.viewer.SetAnnounced(p.publisher.publication)
+	p.advanceTime(RetryInterval)
+	require.Equal(t, 4, p.viewer.getReception().objectCount)
+	var violation error
+	if first.GetResult() == ResultMissing {
+		violation = errors.New("the result of the writer is missing, although its viewer has every object")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestNextOriginDoesNotHideATakeover(t *testing.T) {
+	p := startTakeover(t)
+	p.publisher.link.closeLink(false)
+	p.publisher.moveTo(p.addRelay(), 3)
+	p.publisher.End(EndLeft, 0)
+	p.runUntilIdle()
+	require.Equal(t, ResultMissing, p.publisher.GetResult())
+}
+
+func TestViewerThatLeavesDuringATakeoverDoesNotHideIt(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	other := p.addEdgeViewer(ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
+	p.runUntilIdle()
+	other.Close()
+	p.publisher.writeGroups(1, 10)
+	p.publisher.End(EndLeft, 0)
+	p.runUntilIdle()
+	require.Equal(t, ResultMissing, p.publisher.GetResult())
+}
+
+func TestReconnectionsDoNotPostponeTheResultOfAWriter(t *testing.T) {
+	const period = 4 * time.Second
+	for _, receivesRecords := range []bool{false, true} {
+		p := newTestPath(t, ViewerConfig{})
+		p.publisher.link.closeLink(true)
+		p.publisher.writeGroups(2, 10)
+		p.publisher.End(EndCompleted, 0)
+		for range (SettleTimeout + 2*period) / period {
+			p.advanceTime(period - RetryInterval)
+			p.publisher.moveTo(p.addRelay(), 1)
+			p.publisher.link.isBlocked, p.publisher.link.holdsRecords = !receivesRecords, true
+			p.runUntilIdle()
+			p.publisher.link.TakeDelivery(1) // It is lost with the session.
+			p.advanceTime(RetryInterval)
+			p.publisher.link.closeLink(true)
+		}
+		p.advanceTime(RetryInterval)
+		require.Equal(t, ResultUnknown, p.publisher.GetResult())
+	}
+}
+
+func TestSessionThatBeginsJustBeforeTheTimeoutTakesTheLog(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.link.closeLink(true)
+	p.publisher.writeGroups(2, 10)
+	p.publisher.End(EndCompleted, 0)
+	p.advanceTime(SettleTimeout - testStep)
+	p.publisher.moveTo(p.origin, 1)
+	p.publisher.link.isBlocked = true
+	p.advanceTime(RetryInterval)
+	p.publisher.link.isBlocked = false
+	p.runUntilIdle()
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
