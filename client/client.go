@@ -82,12 +82,10 @@ type Client struct {
 	refusals  chan error
 
 	// deliveryContext outlives ctx while a closing client delivers its last frames.
-	deliveryContext     context.Context
-	stopDelivery        context.CancelFunc
-	isReturningToOrigin atomic.Bool
+	deliveryContext context.Context
+	stopDelivery    context.CancelFunc
 	// sessionStartMutex orders the start of a session and Close. It is taken before mutex.
 	sessionStartMutex sync.Mutex
-	maintenanceEnd    chan struct{} // Closed when maintainSession has returned.
 
 	// mutex also guards the entries and reference counts of the views.
 	mutex         sync.Mutex
@@ -98,7 +96,7 @@ type Client struct {
 	tombstones    tombstoneSet
 	// replacementTime is when session replaced another, or zero.
 	replacementTime time.Time
-	// retiringSessions holds the sessions that were replaced and are still open.
+	// retiringSessions holds the sessions that were replaced and are still open, and those of returnToOrigin.
 	retiringSessions map[*moqclient.Session]struct{}
 }
 
@@ -152,7 +150,6 @@ func startClient(ctx context.Context, dialers []dialer, redirect redirector, log
 		followedNames: map[string]*followedName{},
 
 		retiringSessions: map[*moqclient.Session]struct{}{},
-		maintenanceEnd:   make(chan struct{}),
 	}
 	connection, err := c.addresses.dialFirstSession(ctx)
 	if err != nil {
@@ -168,9 +165,16 @@ func startClient(ctx context.Context, dialers []dialer, redirect redirector, log
 // or wraps ErrUnauthorized, as after the expiry of a token.
 func (c *Client) Context() context.Context { return c.ctx }
 
+// logSessionStart writes the record by which the lab follows a client's moves.
+func (c *Client) logSessionStart(connection transport.Session) {
+	c.logger.Debug("session started", "relay", connection.GetRemoteAddress())
+}
+
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
-	c.logger.Debug("session started", "relay", connection.GetRemoteAddress()) // The lab follows a client's moves by this record.
+	c.logSessionStart(connection)
 	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft, MaxBoundNames: maxBoundNames}
+	dial := c.addresses.current.dial
+	options.OnLostOrigin = func(ctx context.Context, lost *moqclient.Session) { c.returnToOrigin(ctx, lost, dial) }
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session != nil && c.session.Context().Err() == nil {
@@ -204,13 +208,11 @@ func (c *Client) getConnectedDuration() time.Duration {
 
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session) {
-	defer close(c.maintenanceEnd)
 	for session != nil {
 		connectTime := time.Now()
-		address := c.addresses.current
 		if next := c.addresses.findConnectedRelay(c.ctx, session.GetTransport()); next != nil {
 			c.logger.Info("moved to another relay, because the previous one is cut off from its mesh")
-			session = c.startSessionUnlessStopped(next, address)
+			session = c.startSessionUnlessStopped(next)
 			continue
 		}
 		select {
@@ -230,16 +232,15 @@ func (c *Client) maintainSession(session *moqclient.Session) {
 			c.cancel(err)
 			return
 		}
-		session = c.startSessionUnlessStopped(next, address)
+		session = c.startSessionUnlessStopped(next)
 	}
 }
 
-// startSessionUnlessStopped returns nil after Close. The client's names then remain those of the relay at previous.
-func (c *Client) startSessionUnlessStopped(connection transport.Session, previous *relayAddress) *moqclient.Session {
+// startSessionUnlessStopped returns nil after Close.
+func (c *Client) startSessionUnlessStopped(connection transport.Session) *moqclient.Session {
 	c.sessionStartMutex.Lock()
 	defer c.sessionStartMutex.Unlock()
 	if c.ctx.Err() != nil {
-		c.addresses.current = previous
 		go connection.Close(transport.CodeCancelled, "")
 		return nil
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -70,9 +71,6 @@ func (c *Client) deliverLastFrames(ctx context.Context) error {
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
 	c.publisher.UnpublishAll()
-	if !c.isReturningToOrigin.Swap(true) {
-		go c.returnToOrigin()
-	}
 	if !waitUntil(ctx, func() bool { return !c.publisher.HasPendingLogs() }) {
 		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge the last frames: %w", ErrDeliveryUnknown, context.Cause(ctx))
 	}
@@ -97,23 +95,33 @@ func (c *Client) waitForSubscribersToFollow(ctx context.Context, session *moqcli
 	}
 }
 
-// returnToOrigin replaces the sessions that fail while the client closes. It dials only the address of
-// the last one: the names have ended, so viewers would look for their last frames at no other relay.
-func (c *Client) returnToOrigin() {
-	for ctx := c.deliveryContext; ; {
-		session, _ := c.getSession()
-		<-session.Context().Done()
-		if <-c.maintenanceEnd; ctx.Err() != nil || !c.publisher.HasPendingLogs() {
-			return
-		}
-		connection, err := c.addresses.redialCurrent(ctx, context.Cause(session.Context()))
+// returnToOrigin keeps a session with the relay of lost until ctx is done. The
+// names have ended, so viewers would look for their last frames at no other relay.
+func (c *Client) returnToOrigin(ctx context.Context, lost *moqclient.Session, dial dialer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.deliveryContext, cancel)()
+	address := newAddressList([]dialer{dial}, nil)
+	for session := lost; ctx.Err() == nil; {
+		connection, err := address.redialCurrent(ctx, context.Cause(session.Context()))
 		if err != nil {
-			c.stopDelivery()
+			if errors.Is(err, ErrUnauthorized) && c.ctx.Err() != nil {
+				c.stopDelivery()
+			}
 			return
 		}
-		session = c.startSession(connection)
-		session.OfferEndedLogs()
-		context.AfterFunc(ctx, session.Close)
+		if c.ctx.Err() != nil { // A closing client has no other session.
+			c.logSessionStart(connection)
+		}
+		session = moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, Lost: lost})
+		c.mutex.Lock()
+		c.retiringSessions[session] = struct{}{}
+		c.mutex.Unlock()
+		select {
+		case <-session.Context().Done():
+		case <-ctx.Done():
+		}
+		c.closeRetiringSession(session)
 	}
 }
 
@@ -133,11 +141,15 @@ func (c *Client) retireSessionLocked(session *moqclient.Session) {
 		c.waitForHandover(session)
 		// The relay may be the only one that has the last frames of a track.
 		waitUntil(session.Context(), func() bool { return !session.HasTransfers() })
-		session.Close()
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		delete(c.retiringSessions, session)
+		c.closeRetiringSession(session)
 	}()
+}
+
+func (c *Client) closeRetiringSession(session *moqclient.Session) {
+	session.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.retiringSessions, session)
 }
 
 func (c *Client) closeSessions() {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,7 +37,7 @@ func (r *recordingTrack) WriteFrame(payload []byte) error {
 
 func TestLineProducerKeepsEveryLineAcrossSubscribers(t *testing.T) {
 	result := make(chan error, 1)
-	produce := startLineProducer(strings.NewReader(byteOrderMark+"first\r\n\r\nthird\nno line ending"), result)
+	produce := startLineProducer(strings.NewReader(byteOrderMark+"first\r\n\r\nthird\nno line ending"), result, new(atomic.Bool))
 	first, second := &recordingTrack{frameLimit: 2}, &recordingTrack{frameLimit: 10}
 	require.ErrorIs(t, produce(t.Context(), first), client.ErrTrackClosed)
 	go func() { _ = produce(t.Context(), second) }()
@@ -47,7 +48,7 @@ func TestLineProducerKeepsEveryLineAcrossSubscribers(t *testing.T) {
 
 func TestLineProducerReportsAnOversizedLine(t *testing.T) {
 	result := make(chan error, 1)
-	startLineProducer(strings.NewReader(strings.Repeat("x", client.MaxFrameBytes+1)+"\n"), result)
+	startLineProducer(strings.NewReader(strings.Repeat("x", client.MaxFrameBytes+1)+"\n"), result, new(atomic.Bool))
 	assert.ErrorContains(t, <-result, "exceeds the frame limit")
 }
 
@@ -118,7 +119,7 @@ func TestLineGroupsFitAnExternalRelayAndACache(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const lineCount = 20_000
 			result, track := make(chan error, 1), &recordingTrack{frameLimit: lineCount}
-			produce := startLineProducer(strings.NewReader(strings.Repeat(strings.Repeat("x", lineBytes)+"\n", lineCount)), result)
+			produce := startLineProducer(strings.NewReader(strings.Repeat(strings.Repeat("x", lineBytes)+"\n", lineCount)), result, new(atomic.Bool))
 			go func() { _ = produce(t.Context(), track) }()
 			require.NoError(t, <-result)
 			assert.Equal(t, expectedStarts, track.groupStart)

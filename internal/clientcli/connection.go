@@ -30,7 +30,7 @@ type ConnectionFlags struct {
 	Dev   bool     `xor:"trust" help:"Do not verify the relay. Loopback addresses only."`
 }
 
-// RunClient connects, calls run and closes the connection. The cancellation of ctx is not an error.
+// RunClient connects, calls run and closes the connection. The cancellation of ctx is not an error, unless run says otherwise.
 func (f ConnectionFlags) RunClient(ctx context.Context, run func(mesh *client.Client) error) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	getTLS, err := f.newTLSLoader(logger)
@@ -47,7 +47,7 @@ func (f ConnectionFlags) RunClient(ctx context.Context, run func(mesh *client.Cl
 		defer mesh.Close()
 		err = run(mesh)
 	}
-	if ctx.Err() != nil {
+	if _, isUndelivered := errors.AsType[publishError](err); ctx.Err() != nil && !isUndelivered {
 		return nil
 	}
 	return f.addRemedy(err)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/client"
@@ -62,7 +63,8 @@ func (f PublishFlags) Validate() error {
 // until input ends. It then shuts mesh down. It fails if the relay refuses a name or may not have received
 // every line. It reads input only while the track has a subscriber, and no faster than the relay receives it.
 func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io.Reader) error {
-	err := f.produceBroadcasts(ctx, mesh, input)
+	var hasUnsentLine atomic.Bool
+	err := f.produceBroadcasts(ctx, mesh, input, &hasUnsentLine)
 	shutdownContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	if ctx.Err() != nil { // At a relay without records, Shutdown shortens its wait for subscribers only for a deadline.
@@ -71,13 +73,24 @@ func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io
 		defer cancelTimeout()
 	}
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptionTimeout, cancel) })()
-	return cmp.Or(err, mesh.Shutdown(shutdownContext))
+	if err = cmp.Or(err, mesh.Shutdown(shutdownContext)); err == nil && hasUnsentLine.Load() {
+		err = errors.New("interrupted before all lines that were read from standard input had been sent")
+	}
+	if err != nil {
+		return publishError{err}
+	}
+	return nil
 }
 
-func (f PublishFlags) produceBroadcasts(ctx context.Context, mesh *client.Client, input io.Reader) error {
+// publishError is a failure of Publish. A signal does not excuse it.
+type publishError struct{ error }
+
+func (e publishError) Unwrap() error { return e.error }
+
+func (f PublishFlags) produceBroadcasts(ctx context.Context, mesh *client.Client, input io.Reader, hasUnsentLine *atomic.Bool) error {
 	produce, inputResult := f.produceSyntheticFrames, make(chan error, 1)
 	if !f.Synthetic {
-		produce = startLineProducer(input, inputResult)
+		produce = startLineProducer(input, inputResult, hasUnsentLine)
 	}
 	err := mesh.PublishWithOptions(func(ctx context.Context, track client.TrackWriter) error {
 		if track.GetTrackName() != f.Track {
@@ -121,11 +134,16 @@ func (f PublishFlags) produceSyntheticFrames(ctx context.Context, track client.T
 
 // startLineProducer returns a producer of the lines of input, without their line
 // endings. It sends to result after the last line was written, or after a read error.
-func startLineProducer(input io.Reader, result chan<- error) client.Producer {
+// hasUnsentLine is set while input has been read and not written.
+func startLineProducer(input io.Reader, result chan<- error, hasUnsentLine *atomic.Bool) client.Producer {
 	lines, isWritten := make(chan []byte), make(chan bool)
 	go func() {
 		scanner := bufio.NewScanner(input)
 		scanner.Buffer(nil, client.MaxFrameBytes+len("\n"))
+		scanner.Split(func(data []byte, isAtEOF bool) (advance int, line []byte, err error) {
+			hasUnsentLine.Store(len(data) > 0)
+			return bufio.ScanLines(data, isAtEOF)
+		})
 		for prefix := []byte(byteOrderMark); scanner.Scan(); prefix = nil {
 			line := bytes.TrimPrefix(scanner.Bytes(), prefix)
 			for lines <- line; !<-isWritten; { // The track has closed: wait for the next subscriber.
@@ -149,6 +167,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 				}
 				group.lineCount++
 				group.byteCount += len(line)
+				hasUnsentLine.Store(err != nil)
 				if isWritten <- err == nil; err != nil {
 					return err
 				}

@@ -12,7 +12,7 @@ func (l *mediaLink) startAdapter() {
 		Remote:         lite.RemoteRelay,
 		Directory:      directory{l},
 		IsForeignRelay: l.session.hasNoLeases.Load,
-		IsReplaced:     func() bool { return l.endpoint.latestLink != l },
+		IsReplaced:     func() bool { return l.endpoint.latestLink.origin != l.origin },
 	}})
 	l.Protocol, l.neighbor = protocol, protocol.GetNeighbor()
 }
@@ -27,7 +27,7 @@ func (d directory) FindServed(broadcast string) lite.Served {
 	p.mutex.Lock()
 	served, hopID, activeNumber := p.getSourceLocked(broadcast), p.publications[broadcast].hopID, session.getActiveNumberLocked(broadcast)
 	p.mutex.Unlock()
-	if served == nil {
+	if served == nil || d.link.origin.session != session {
 		return lite.Served{}
 	}
 	publication := media.Publication{ID: hopID}

@@ -1,6 +1,8 @@
 package moqclient
 
 import (
+	"cmp"
+
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
 )
@@ -8,20 +10,30 @@ import (
 // A relay assigns a publication to each Active. It states that in a Binding before its first request for
 // the name, so names without viewers cost nothing. A source that moves to another session asks for it.
 
+// bindingRequest is a mediawire.BindingRequest without a reply.
+type bindingRequest struct {
+	activeNumber uint64
+	source       *source
+}
+
+// handleBinding applies a Binding to the latest Active of its name up to ActiveNumber, which can exceed that of the request.
 func (l *mediaLink) handleBinding(message mediawire.Binding) {
-	p := l.session.publisher
-	s := l.requestedBindings[message.ActiveNumber]
-	if s != nil && s.name == message.Broadcast {
-		delete(l.requestedBindings, message.ActiveNumber)
-	} else {
-		s = p.findSource(l.session, message.Broadcast, message.ActiveNumber)
+	p, name := l.session.publisher, message.Broadcast
+	var requested bindingRequest
+	requests := l.requestedBindings[name]
+	for ; len(requests) > 0 && requests[0].activeNumber <= message.ActiveNumber; requests = requests[1:] {
+		requested, requests[0] = requests[0], bindingRequest{}
 	}
+	if l.requestedBindings[name] = requests; len(requests) == 0 {
+		delete(l.requestedBindings, name)
+	}
+	s := cmp.Or(p.findSource(l.session, name, message.ActiveNumber), requested.source)
 	switch {
 	case message.Publication == media.Publication{}:
 	case s != nil:
 		s.bindPublication(l, message.Publication)
-	default: // The publication has ended without a log, which its viewers must be told.
-		s = p.newSource(message.Broadcast, &tracks{})
+	case !l.endpoint.node.HasSource(name, message.Publication): // The publication has ended without a log, which its viewers must be told.
+		s = p.newSource(name, &tracks{})
 		s.bindPublication(l, message.Publication)
 		s.endPublication()
 	}
@@ -55,7 +67,7 @@ func (s *Session) requestBindingLocked(name string, activeNumber uint64) {
 	requesting := p.getSourceLocked(name)
 	l.endpoint.loop.Post(func() {
 		if l.isOpen() {
-			l.requestedBindings[activeNumber] = requesting
+			l.requestedBindings[name] = append(l.requestedBindings[name], bindingRequest{activeNumber, requesting})
 			l.records.SendMessage(mediawire.BindingRequest{Broadcast: name, ActiveNumber: activeNumber})
 		}
 	})
@@ -72,16 +84,4 @@ func (p *Publisher) endSourceLocked(name string) {
 		delete(p.sources, name)
 		p.endpoint.loop.Post(ended.endPublication)
 	}
-}
-
-// OfferEndedLogs offers the logs without a result to this session's relay, which was their origin before a reconnection.
-func (s *Session) OfferEndedLogs() {
-	l := s.link
-	l.endpoint.loop.Post(func() {
-		for w := range l.endpoint.writers {
-			if l.isOpen() && l.records != nil {
-				w.source.bindPublication(l, w.source.getNewestBinding().publication)
-			}
-		}
-	})
 }

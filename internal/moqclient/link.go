@@ -1,6 +1,8 @@
 package moqclient
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/records"
@@ -13,22 +15,22 @@ type mediaLink struct {
 	driver.Protocol
 	session  *Session
 	endpoint *endpoint
-	number   int // It orders the links of endpoint.
+	origin   *origin
 	streams  *driver.Session
 	neighbor *media.Session
 	records  *records.Protocol // Nil at a relay without transport.ProtocolClient.
 	isClosed bool
 
-	// requestedBindings has the sources that await a Binding, by the number of their Active.
-	requestedBindings map[uint64]*source
+	// requestedBindings has the sources that await a Binding, by name and in the order of their Actives.
+	requestedBindings map[string][]bindingRequest
 	subscriptions     map[uint64]*Subscription // By subscribe ID.
 	subscriptionCount uint64
 }
 
-// attachLink starts the media of s.
-func (s *Session) attachLink() {
+// attachLink starts the media of s. lost is Options.Lost.
+func (s *Session) attachLink(lost *Session) {
 	e := s.publisher.endpoint
-	l := &mediaLink{session: s, endpoint: e, requestedBindings: map[uint64]*source{}, subscriptions: map[uint64]*Subscription{}}
+	l := &mediaLink{session: s, endpoint: e, requestedBindings: map[string][]bindingRequest{}, subscriptions: map[uint64]*Subscription{}}
 	s.link = l
 	s.streams = e.loop.Attach(s.transport, driver.SessionConfig{}, func(streams *driver.Session) driver.Protocol {
 		if l.streams = streams; s.HasRecords() {
@@ -37,8 +39,15 @@ func (s *Session) attachLink() {
 		} else {
 			l.startAdapter()
 		}
-		if e.latestLink != nil {
-			l.number = e.latestLink.number + 1
+		if lost != nil {
+			if l.origin = lost.link.origin; l.records != nil {
+				l.origin.returnLinks = append(l.origin.returnLinks, l)
+			}
+			e.reviewOrigins()
+			return l
+		}
+		if l.origin = (&origin{session: s, strandedSources: map[*source]struct{}{}}); e.latestLink != nil {
+			l.origin.number = e.latestLink.origin.number + 1
 		}
 		e.latestLink = l
 		e.node.HandleAllRoutesChange()
@@ -65,6 +74,8 @@ func (l *mediaLink) HandleClose(cause error) {
 	}
 	l.Protocol.HandleClose(cause)
 	l.endpoint.node.HandleAllRoutesChange()
+	l.origin.returnLinks = slices.DeleteFunc(l.origin.returnLinks, func(other *mediaLink) bool { return other == l })
+	l.endpoint.reviewOrigins()
 }
 
 // HasRecords reports whether the relay exchanges records. Otherwise an adapter translates them.

@@ -70,6 +70,7 @@ func (s *source) startProducer(trackName string) {
 	header.ID = s.inner.ChooseLogID(trackName, header, rand.Uint64())
 	w.writer = s.inner.StartLog(trackName, media.WriterConfig{Header: header, OnChange: e.loop.NewTask(w.reviewWriter).Schedule})
 	s.writers[w], e.writers[w] = struct{}{}, struct{}{}
+	s.pendingLogCount++
 	go func() {
 		err := s.produce(ctx, w)
 		reason, code := media.EndCompleted, transport.CodeCancelled
@@ -173,7 +174,11 @@ func (w *TrackWriter) reviewWriter() {
 	if w.isSettled || w.writer.GetResult() == media.ResultPending {
 		return
 	}
-	delete(p.endpoint.writers, w)
+	if _, isPending := p.endpoint.writers[w]; isPending {
+		delete(p.endpoint.writers, w)
+		w.source.pendingLogCount--
+		w.source.reviewOrigin()
+	}
 	if w.isSettled = w.writer.IsResultFinal(); w.isSettled {
 		delete(p.endpoint.failedWriters, w)
 		p.delivery.firstError = cmp.Or(p.delivery.firstError, w.getDeliveryError())

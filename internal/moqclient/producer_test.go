@@ -20,7 +20,7 @@ func readLog(publisher *Publisher) (events []media.Event) {
 	publisher.endpoint.loop.Call(func() {
 		publisher.mutex.Lock()
 		defer publisher.mutex.Unlock()
-		publisher.getSourceLocked("a").bindPublication(&mediaLink{}, publication)
+		publisher.getSourceLocked("a").bindPublication(&mediaLink{origin: &origin{}}, publication)
 	})
 	viewer := publisher.NewViewer(media.ViewerConfig{Track: media.Track{Broadcast: "a", Name: "data"}})
 	defer viewer.Close()

@@ -30,6 +30,11 @@ type Options struct {
 	// Previous, if set, is an open session of the same Publisher that this one replaces. It gets no further publications, and
 	// this session announces after it. Otherwise its relay could assign the higher publication ID, which would end with it.
 	Previous *Session
+	// OnLostOrigin, if set, is called on a new goroutine when this session has ended before its relay
+	// acknowledged the logs of a name that is no longer published. ctx is done once no such log is left.
+	OnLostOrigin func(ctx context.Context, lost *Session)
+	// Lost, if set, is such a session with the same relay. This one then only offers those logs, and announces nothing.
+	Lost *Session
 }
 
 // Session is a client's session with a relay. It is safe for concurrent use and
@@ -43,6 +48,7 @@ type Session struct {
 
 	maxBoundNames    int
 	hasPublisherLeft func(name string, publicationID uint64) bool
+	onLostOrigin     func(ctx context.Context, lost *Session)
 
 	announcer    *announcer // That of the relay's first request. It is guarded by the Publisher's mutex.
 	firstRefusal atomic.Pointer[v1.Refusal]
@@ -67,6 +73,7 @@ func NewSession(session transport.Session, options Options) *Session {
 
 		maxBoundNames:    options.MaxBoundNames,
 		hasPublisherLeft: options.HasPublisherLeft,
+		onLostOrigin:     options.OnLostOrigin,
 	}
 	if s.publisher == nil {
 		s.publisher = NewPublisher()
@@ -74,7 +81,10 @@ func NewSession(session transport.Session, options Options) *Session {
 	if options.Previous != nil {
 		s.previousDelivery = options.Previous.stopNewPublications()
 	}
-	s.attachLink()
+	if options.Lost != nil {
+		s.firstWithheldNumber = 1
+	}
+	s.attachLink(options.Lost)
 	go s.acceptStreams()
 	return s
 }

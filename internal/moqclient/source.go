@@ -24,6 +24,10 @@ type source struct {
 	writers map[*TrackWriter]struct{} // Those that have not ended.
 	// bindings has the latest of each open session, and of the newest one, in the order of the sessions.
 	bindings []binding
+
+	hasEnded        bool
+	pendingLogCount int     // Of the logs without a result.
+	lostOrigin      *origin // That of which it is a stranded source, or nil.
 }
 
 // binding is the publication that the relay of link has assigned to a source.
@@ -49,15 +53,16 @@ func (s *source) bindPublication(link *mediaLink, assigned media.Publication) {
 		return
 	}
 	s.bindings = append(slices.DeleteFunc(s.bindings, func(other binding) bool {
-		return other.link == link || other.link.isClosed && other.link.number < link.number
+		return other.link == link || other.link.isClosed && other.link.origin.number <= link.origin.number
 	}), added)
-	slices.SortFunc(s.bindings, func(a, b binding) int { return a.link.number - b.link.number })
+	slices.SortFunc(s.bindings, func(a, b binding) int { return a.link.origin.number - b.link.origin.number })
 	s.publisher.delivery.wasAccepted.Store(true)
 	s.addToNodeOnce()
 	s.inner.AddPublication(assigned, link.neighbor)
 	if newest := s.getNewestBinding(); newest != added {
 		s.inner.AddPublication(newest.publication, newest.link.neighbor)
 	}
+	s.reviewOrigin()
 }
 
 func (s *source) getNewestBinding() binding { return s.bindings[len(s.bindings)-1] }
@@ -78,5 +83,7 @@ func (s *source) endPublication() {
 		w.endLog(media.EndLeft, 0)
 	}
 	s.inner.Close()
+	s.hasEnded = true
+	s.reviewOrigin()
 	s.publisher.endpoint.adapter.HandleRouteChange(s.name)
 }
