@@ -1,6 +1,24 @@
 package sim
 
-import "github.com/relaymesh/relaymesh/internal/lab/trace"
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+// release04Label is the label of a mark with which trace.OldBuild is version 0.4. Without it, that is version 0.3.
+const release04Label = "release-0.4"
+
+// selectRelease04 returns a copy of schedule whose old build is version 0.4.
+func selectRelease04(schedule Schedule) Schedule {
+	marked := cloneTrace(schedule.Trace)
+	marked.Events = slices.Insert(marked.Events, 0, trace.Event{Type: trace.Mark, Label: release04Label})
+	return Schedule{Seed: schedule.Seed, Trace: normalizeTrace(marked)}
+}
+
+func hasRelease03(schedule *trace.Trace) bool {
+	return schedule.HasOldBuild() && !hasMark(schedule, release04Label)
+}
 
 // drawBuilds makes all relays current, or a random fraction, or all but one, or only one.
 func drawBuilds(source random, schedule *trace.Trace) {

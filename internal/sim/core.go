@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// core is the protocol state of one process: that of this tree, or that of the last release.
+// core is the protocol state of one process: that of this tree, or that of a release.
 type core interface {
 	// Advance sets the local time. It precedes every other call.
 	Advance(now time.Duration)
@@ -28,6 +30,27 @@ type core interface {
 	// findRoutes and findResidue return an error that describes any route, and any state at all, that remains.
 	findRoutes() error
 	findResidue() error
+}
+
+// publisherTable is the part of a core that version 0.3 lacks.
+type publisherTable interface {
+	findOwner(id uint64) any
+	hasPublication(id uint64) bool
+}
+
+// getPublisherTable reports false for version 0.3, an external relay and a border.
+func (p *process) getPublisherTable() (publisherTable, bool) {
+	_, isBorder := p.core.(*borderCore)
+	table, hasTable := p.core.(publisherTable)
+	return table, hasTable && !isBorder
+}
+
+// requireZeroCounts returns an error that shows statistics unless all counts are 0.
+func requireZeroCounts(statistics any, counts ...int) error {
+	if slices.Max(counts) > 0 {
+		return fmt.Errorf("%+v", statistics)
+	}
+	return nil
 }
 
 // coreLink is a core's state of one session.

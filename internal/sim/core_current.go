@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"fmt"
-
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/core/node"
@@ -42,6 +40,12 @@ func (c currentCore) getDrainer() coreDrainer     { return c.Table }
 
 func (c currentCore) countLocalPublications() int { return c.Table.GetStatistics().LocalCount }
 
+func (c currentCore) findOwner(id uint64) any { return c.Table.Publishers.FindOwner(id) }
+
+func (c currentCore) hasPublication(id uint64) bool {
+	return c.Table.Publishers.FindPublication(id) != nil
+}
+
 func (c currentCore) inspectName(name []byte) (states []publicationState) {
 	for _, inspected := range c.Table.Inspect(name) {
 		state := publicationState{
@@ -59,18 +63,13 @@ func (c currentCore) inspectName(name []byte) (states []publicationState) {
 }
 
 func (c currentCore) findRoutes() error {
-	if statistics := c.Table.GetStatistics(); statistics.RoutedCount+statistics.AnnouncedCount > 0 {
-		return fmt.Errorf("%+v", statistics)
-	}
-	return nil
+	statistics := c.Table.GetStatistics()
+	return requireZeroCounts(statistics, statistics.RoutedCount, statistics.AnnouncedCount)
 }
 
 func (c currentCore) findResidue() error {
 	statistics := c.Table.GetStatistics()
-	if statistics.RecordCount|statistics.ChainCount|statistics.TombstoneCount|statistics.WaitingCount|statistics.LocalCount != 0 {
-		return fmt.Errorf("%+v", statistics)
-	}
-	return nil
+	return requireZeroCounts(statistics, statistics.RecordCount, statistics.ChainCount, statistics.TombstoneCount, statistics.WaitingCount, statistics.LocalCount)
 }
 
 func (l currentLink) getSentMessageCount() uint64 { return l.GetStatistics().SentMessageCount }

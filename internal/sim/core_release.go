@@ -4,7 +4,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	currentlink "github.com/relaymesh/relaymesh/internal/core/link"
@@ -15,9 +14,16 @@ import (
 	"github.com/relaymesh/relaymesh/internal/sim/testdata/release/routing"
 )
 
-func init() { coreConstructors[trace.OldBuild] = newReleaseCore }
+func init() {
+	coreConstructors[trace.OldBuild] = func(config coreConfig) core {
+		if config.process.simulation.hasRelease04 {
+			return newRelease04Core(config)
+		}
+		return newReleaseCore(config)
+	}
+}
 
-// releaseCore is the core of the previous release. See scripts/extract-release-core.
+// releaseCore is the core of version 0.3. See scripts/extract-release-core.
 type releaseCore struct{ *node.Node }
 
 type releaseLink struct{ *link.Link }
@@ -36,7 +42,7 @@ func (c releaseCore) addLink(transport *connection) coreLink {
 	definition := transport.path.peering.definition
 	return releaseLink{c.AddLink(link.Config{
 		PeerID: transport.remote.process.id, IsV1: transport.isV1, Owner: transport,
-		Cost: definition.Cost, IsBackup: definition.IsBackup, Transport: releaseTransport{transport},
+		Cost: definition.Cost, IsBackup: definition.IsBackup, Transport: releaseTransport{transport, link.ErrTimedOut, link.ErrStalled},
 	})}
 }
 
@@ -74,18 +80,13 @@ func (c releaseCore) inspectName(name []byte) (states []publicationState) {
 }
 
 func (c releaseCore) findRoutes() error {
-	if statistics := c.Table.GetStatistics(); statistics.RoutedCount+statistics.AnnouncedCount > 0 {
-		return fmt.Errorf("%+v", statistics)
-	}
-	return nil
+	statistics := c.Table.GetStatistics()
+	return requireZeroCounts(statistics, statistics.RoutedCount, statistics.AnnouncedCount)
 }
 
 func (c releaseCore) findResidue() error {
 	statistics := c.Table.GetStatistics()
-	if statistics.RecordCount|statistics.ChainCount|statistics.TombstoneCount|statistics.WaitingCount|statistics.LocalCount != 0 {
-		return fmt.Errorf("%+v", statistics)
-	}
-	return nil
+	return requireZeroCounts(statistics, statistics.RecordCount, statistics.ChainCount, statistics.TombstoneCount, statistics.WaitingCount, statistics.LocalCount)
 }
 
 func (l releaseLink) getSentMessageCount() uint64 { return l.GetStatistics().SentMessageCount }
@@ -97,14 +98,17 @@ func (p releasePublisher) handlePingAnswer(sentAt, arrivedAt time.Duration) {
 	p.HandleHeard(sentAt)
 }
 
-// releaseTransport converts the release's errors to those that connection.Close expects.
-type releaseTransport struct{ *connection }
+// releaseTransport converts a release's errors to those that connection.Close expects.
+type releaseTransport struct {
+	*connection
+	errTimedOut, errStalled error
+}
 
 func (t releaseTransport) Close(cause error) {
 	switch {
-	case errors.Is(cause, link.ErrTimedOut):
+	case errors.Is(cause, t.errTimedOut):
 		cause = currentlink.ErrTimedOut
-	case errors.Is(cause, link.ErrStalled):
+	case errors.Is(cause, t.errStalled):
 		cause = currentlink.ErrStalled
 	}
 	t.connection.Close(cause)

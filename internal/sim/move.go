@@ -54,7 +54,7 @@ type movingClient struct {
 
 func newMoves(seed uint64, schedule *trace.Trace) (m moves) {
 	if hasMark(schedule, movingPublishersLabel) {
-		m = moves{map[clientKey]*movingClient{}, newRandom(seed, "moves"), hasMark(schedule, timelyMovesLabel) && !schedule.HasOldBuild(), map[string]time.Duration{}}
+		m = moves{map[clientKey]*movingClient{}, newRandom(seed, "moves"), hasMark(schedule, timelyMovesLabel) && !hasRelease03(schedule), map[string]time.Duration{}}
 	}
 	return m
 }
@@ -154,16 +154,16 @@ func (p *process) notifyMovingClients() {
 
 // registerReplacedIDs follows each round, in which an origin can give a publication a new ID to keep its rank.
 func (p *process) registerReplacedIDs() {
-	current, isCurrent := p.core.(currentCore)
-	if !isCurrent || p.simulation.movingClients == nil {
+	table, hasTable := p.getPublisherTable()
+	if !hasTable || p.simulation.movingClients == nil {
 		return
 	}
 	for _, session := range p.sessions {
-		if session.handle == nil || current.Table.Publishers.FindPublication(session.publicationID) != nil {
+		if session.handle == nil || table.hasPublication(session.publicationID) {
 			continue
 		}
 		for _, state := range p.core.inspectName([]byte(session.name)) {
-			if state.id > session.publicationID && current.Table.Publishers.FindOwner(state.id) == session {
+			if state.id > session.publicationID && table.findOwner(state.id) == session {
 				p.simulation.registerID(session, state.id)
 			}
 		}

@@ -48,9 +48,9 @@ func (p *publication) getDeparture() (leftAt, knownAt time.Duration) {
 // registerPublication finds the ID that the origin has minted for a session that has just published.
 func (s *simulation) registerPublication(session *publisher) {
 	var id uint64
-	current, isCurrent := session.process.core.(currentCore)
+	table, hasTable := session.process.getPublisherTable()
 	for _, state := range session.process.core.inspectName([]byte(session.name)) {
-		if state.isLocal && !state.isEnded && (!isCurrent || current.Table.Publishers.FindOwner(state.id) == session) {
+		if state.isLocal && !state.isEnded && (!hasTable || table.findOwner(state.id) == session) {
 			id = max(id, state.id)
 		}
 	}

@@ -20,8 +20,8 @@ func (c *connection) isSendingRoutinePacket() bool {
 }
 
 func (p *process) acceptsRoutinePackets() bool {
-	_, isCurrent := p.core.(currentCore)
-	return isCurrent
+	_, hasTable := p.getPublisherTable()
+	return hasTable
 }
 
 // readRoutineInput precedes each round, and the handling of any other packet.

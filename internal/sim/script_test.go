@@ -148,7 +148,8 @@ func runInEachMix(t *testing.T, buildSchedule func(mix versionMix) Schedule, che
 			for index := parity; index < len(schedule.Trace.Relays); index += 2 {
 				schedule.Trace.Relays[index].Build = trace.OldBuild
 			}
-			runScript(t, schedule, checkOutcome)
+			t.Run("0.3", func(t *testing.T) { runScript(t, schedule, checkOutcome) })
+			t.Run("0.4", func(t *testing.T) { runScript(t, selectRelease04(schedule), checkOutcome) })
 		})
 	}
 }

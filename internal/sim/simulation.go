@@ -110,6 +110,7 @@ type simulation struct {
 	uplinkRandom       random
 	hasCostlyNames     bool
 	hasDefaultDrain    bool
+	hasRelease04       bool
 	distantTakeovers   []check.Violation // Their relays, names and times.
 
 	broadcastByName map[string]int32
@@ -159,6 +160,7 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 	s.timeline = &trace.Trace{Relays: schedule.Relays, Links: schedule.Links, Expectations: schedule.Expectations}
 	s.hasCPULimit, s.dialsBothWays, s.logLabels = hasMark(schedule, coresLabel), hasMark(schedule, dialBothLabel), newLogLabels()
 	s.hasSlowPublishers, s.hasLossyPublishers = hasMark(schedule, slowPublishersLabel), hasMark(schedule, lossyPublishersLabel)
+	s.hasRelease04 = hasMark(schedule, release04Label)
 	s.hasCostlyNames, s.hasDefaultDrain = hasMark(schedule, costlyNamesLabel), hasMark(schedule, defaultDrainLabel)
 	s.uplinkRandom, s.moves = newRandom(seed, "uplinks"), newMoves(seed, schedule)
 	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)

@@ -64,10 +64,10 @@ type callback struct{ call func() }
 func (c *callback) handleEvent(event) { c.call() }
 
 // queueEnd reports whether the end of a name waits in its client. It then applies the event again at its arrival.
-// The core of the release confirms names by the packets of a real transport, so its clients have no queue.
+// The core of version 0.3 confirms names by the packets of a real transport, so its clients have no queue.
 func (p *process) queueEnd(unpublish trace.Event) bool {
 	s, client := p.simulation, p.publishers[unpublish.Name]
-	if !s.hasLossyPublishers || p.build != trace.NewBuild || client == nil || unpublish.Silent || s.now >= s.epilogueAt {
+	if !s.hasLossyPublishers || p.build == trace.OldBuild && !s.hasRelease04 || client == nil || unpublish.Silent || s.now >= s.epilogueAt {
 		return false
 	}
 	if client.endedAt != never {
@@ -90,43 +90,54 @@ type sessionClient struct {
 	session *corepublisher.Session
 }
 
-// SendRequest schedules the answer of a client that still has its name when the request arrives.
 func (c *sessionClient) SendRequest(request *corepublisher.Request) {
-	s, u := c.process.simulation, &c.uplink
-	if c.endedAt != never {
+	c.scheduleAnswer(c.session.HandleEcho, func() { c.session.HandleListedName(request, []byte(c.name), c.getHopID()) })
+}
+
+// scheduleAnswer schedules the answer of a client that still has its name when the request arrives.
+func (p *publisher) scheduleAnswer(handleEcho func() bool, handleListedName func()) {
+	s, u := p.process.simulation, &p.uplink
+	if p.endedAt != never {
 		return
 	}
-	receivedAt, answeredAt := s.now+c.roundTrip/2, s.now+c.drawAnswerDelay()
+	receivedAt, answeredAt := s.now+p.roundTrip/2, s.now+p.drawAnswerDelay()
 	if u.hasEcho {
 		answeredAt = max(answeredAt, u.streamIdleAt)
 		u.streamIdleAt = answeredAt
 	}
-	c.answers = append(c.answers, func() {
+	p.answers = append(p.answers, func() {
 		switch {
-		case c.endedAt < receivedAt || c.leftAt < answeredAt:
+		case p.endedAt < receivedAt || p.leftAt < answeredAt:
 		case u.hasEcho:
-			c.session.HandleEcho()
+			handleEcho()
 		default:
-			c.session.HandleListedName(request, []byte(c.name), c.getHopID())
+			handleListedName()
 		}
 	})
-	s.queue.pushEvent(answeredAt, event{kind: eventRequestAnswer, target: c.publisher, process: c.process, value: len(c.answers) - 1})
+	s.queue.pushEvent(answeredAt, event{kind: eventRequestAnswer, target: p, process: p.process, value: len(p.answers) - 1})
 }
 
 func (*sessionClient) CancelRequest(*corepublisher.Request) {}
 
-func (c *sessionClient) CloseSession(cause error) {
-	c.process.simulation.reportViolation(KindProtocol, "%s closes the session of %q: %v", c.process.name, c.name, cause)
+func (c *sessionClient) CloseSession(cause error) { c.reportClosure(cause) }
+
+func (p *publisher) reportClosure(cause error) {
+	p.process.simulation.reportViolation(KindProtocol, "%s closes the session of %q: %v", p.process.name, p.name, cause)
 }
 
 func (c *sessionClient) Publish(name []byte) error                { return c.session.Publish(name, c.getHopID()) }
 func (c *sessionClient) Close()                                   { c.session.Close() }
 func (c *sessionClient) handlePingAnswer(sentAt, _ time.Duration) { c.session.HandlePingAnswer(sentAt) }
 
+// getRequestTime returns when the relay asked the session for its announcements, on the relay's clock.
+func (p *publisher) getRequestTime() time.Duration {
+	return p.process.convertToLocalTime(p.connectedAt - p.roundTrip)
+}
+
 func (c currentCore) openPublisher(owner *publisher) corePublisher {
 	client := &sessionClient{publisher: owner}
 	client.session = c.Table.Publishers.OpenSession(corepublisher.SessionConfig{
-		Client: client, Owner: owner, HasEcho: owner.uplink.hasEcho, RequestedAt: owner.process.convertToLocalTime(owner.connectedAt - owner.roundTrip),
+		Client: client, Owner: owner, HasEcho: owner.uplink.hasEcho, RequestedAt: owner.getRequestTime(),
 	})
 	return client
 }
