@@ -81,6 +81,8 @@ type Client struct {
 	publisher *moqclient.Publisher
 	refusals  chan error
 
+	connectionClock connectionClock
+
 	// deliveryContext outlives ctx while a closing client delivers its last frames.
 	deliveryContext context.Context
 	stopDelivery    context.CancelFunc
@@ -185,6 +187,7 @@ func (c *Client) startSession(connection transport.Session) *moqclient.Session {
 		c.replacementTime = time.Now()
 	}
 	session := moqclient.NewSession(connection, options)
+	c.connectionClock.addSession(session.Context())
 	close(c.sessionChange)
 	c.session, c.sessionChange = session, make(chan struct{})
 	return session
@@ -194,16 +197,6 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.session, c.sessionChange
-}
-
-// getConnectedDuration returns the time since the session replaced another, or 0 while none works.
-func (c *Client) getConnectedDuration() time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.session.Context().Err() != nil {
-		return 0
-	}
-	return time.Since(c.replacementTime)
 }
 
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.

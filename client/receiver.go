@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -14,6 +16,8 @@ const (
 	// overlapTimeout is how long a refusal at a limit is retried after a restart, while the ended subscriptions may still count towards it.
 	overlapTimeout    = 5 * time.Second
 	overlapRetryDelay = 250 * time.Millisecond
+	// lossReviewInterval is the longest time for which a change of the name or the session goes unnoticed after a loss.
+	lossReviewInterval = time.Second
 )
 
 // trackReceiver turns the events of a viewer into the calls and the result of one Subscribe.
@@ -33,9 +37,14 @@ type trackReceiver struct {
 	// hasLeftSuccessor is set if the handler has had only the beginning of a log, because an earlier one was completed.
 	hasLeftSuccessor bool
 	// newestGroup is the highest that the handler has had of the current log, and lossEnd follows its last lost position.
-	newestGroup       uint64
-	lossEnd           media.Position
-	lastLoss          media.Event // The latest result with a loss, which lossReview reviews again.
+	newestGroup uint64
+	lossEnd     media.Position
+	// openLog is that of the last EventStart, or 0 once it has its result.
+	openLog media.LogID
+	// lastLoss is the latest result with a loss. lossReview reviews it until the call ends or another log continues the track.
+	lastLoss media.Event
+	// refusals wait for retry.
+	refusals          []media.Event
 	retry, lossReview <-chan time.Time
 }
 
@@ -55,10 +64,9 @@ func (r *trackReceiver) receiveTrack(ctx context.Context) error {
 				return err
 			}
 		case <-r.retry:
-			r.client.mutex.Lock()
-			r.viewer.SetAnnounced(media.Publication{}, 0, nil)
-			r.followed.updateViewerLocked(r.track.Broadcast, r.viewer)
-			r.client.mutex.Unlock()
+			if isFinal, err := r.retryRefusals(); isFinal {
+				return err
+			}
 		case <-ctx.Done():
 		}
 	}
@@ -74,8 +82,7 @@ func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error
 			Payload: event.Object.Payload, IsRepeated: event.IsRepeated, MayBeRepeated: event.MayBeRepeated,
 		}, r.handleFrame)
 	case media.EventStart:
-		r.viewer.SetPreferences(r.options.getPreferences(event.Info.Properties))
-		r.hasWarned, r.newestGroup, r.lossEnd, r.lossReview = false, 0, media.Position{}, nil
+		r.openLog, r.hasWarned, r.newestGroup, r.lossEnd, r.lossReview = event.Log, false, 0, media.Position{}, nil
 	case media.EventLoss:
 		if r.lossEnd.IsBefore(event.Range.End) {
 			r.lossEnd = event.Range.End
@@ -113,6 +120,9 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 	if event.PrecedesCompletion && event.Reason == 0 {
 		event.Result, r.hasLeftSuccessor = max(event.Result, ResultUnknown), true
 	}
+	if event.Log != 0 && event.Log == r.openLog {
+		r.openLog, r.lossReview = 0, nil
+	}
 	r.results.addResult(*event)
 	if r.options.OnReport != nil {
 		r.options.OnReport(Report{PublicationID: getPublicationID(event), Result: event.Result, HasSkipped: r.hasSkipped})
@@ -144,28 +154,32 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 // reviewLastLoss ends the call unless the track can continue. A log without an end may be
 // unreachable only because of an outage, so its name must first have been absent, and a session have worked, for media.SettleTimeout.
 func (r *trackReceiver) reviewLastLoss() (isFinal bool, err error) {
-	if r.hasSuccessor(&r.lastLoss) {
-		return false, nil
-	}
-	if delay := media.SettleTimeout - min(r.client.getConnectedDuration(), time.Since(r.getEndTime())); r.lastLoss.Reason == 0 && delay > 0 {
-		r.lossReview = time.After(delay)
+	if delay := r.getTimeUntilFailure(); delay > 0 {
+		r.lossReview = time.After(min(delay, lossReviewInterval))
 		return false, nil
 	}
 	return true, r.getDeliveryError(r.lastLoss.Result)
 }
 
-// hasSuccessor reports whether an announced publication can continue the track after the log of event.
-func (r *trackReceiver) hasSuccessor(event *media.Event) bool {
+// getTimeUntilFailure returns the least time for which the track may yet continue after lastLoss.
+func (r *trackReceiver) getTimeUntilFailure() time.Duration {
 	r.client.mutex.Lock()
 	defer r.client.mutex.Unlock()
-	if r.followed.latestID != getPublicationID(event) {
-		return true
-	}
 	_, isShown := r.followed.view.entries[r.track.Broadcast]
-	return isShown && event.Reason != media.EndLeft
+	isLatest, reason := r.followed.latestID == getPublicationID(&r.lastLoss), r.lastLoss.Reason
+	switch {
+	case r.openLog != 0, isShown && (!isLatest || reason != media.EndLeft):
+		return media.SettleTimeout
+	case isLatest && reason != 0:
+		return 0
+	}
+	return media.SettleTimeout - (r.client.connectionClock.getConnectedDuration() - r.followed.connectedDurationAtEnd)
 }
 
 func (r *trackReceiver) getDeliveryError(lastResult Result) error {
+	if len(r.refusals) > 0 { // The call ends before their retry.
+		r.results.settled = max(r.results.settled, ResultUnknown)
+	}
 	worst := r.results.getWorst()
 	switch err := moqclient.ConvertResult(worst); {
 	case worst == ResultUnverified && r.options.RequiresVerification:
@@ -194,10 +208,32 @@ func (r *trackReceiver) handleRefusal(event *media.Event) (isFinal bool, err err
 	endTime := r.getEndTime()
 	isAtLimit := hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded)
 	if isAtLimit && endTime.After(r.startTime) && time.Since(endTime) < overlapTimeout {
-		r.retry = time.After(overlapRetryDelay)
+		if r.refusals, r.retry = append(r.refusals, *event), time.After(overlapRetryDelay); event.Log == r.openLog {
+			r.openLog = 0
+		}
 		return false, nil
 	}
 	return true, err
+}
+
+// retryRefusals asks for a refused publication again. One that has been replaced or has ended meanwhile gets the result unknown.
+func (r *trackReceiver) retryRefusals() (isFinal bool, err error) {
+	r.client.mutex.Lock()
+	current, isShown := r.followed.view.entries[r.track.Broadcast]
+	abandoned := slices.DeleteFunc(r.refusals, func(refusal media.Event) bool {
+		return isShown && cmp.Or(current.publicationID, media.AnyPublication.ID) == refusal.Publication.ID
+	})
+	if len(abandoned) < len(r.refusals) {
+		r.viewer.SetAnnounced(media.Publication{}, 0, nil)
+		r.followed.updateViewerLocked(r.track.Broadcast, r.viewer)
+	}
+	r.client.mutex.Unlock()
+	r.refusals = nil
+	for index := 0; index < len(abandoned) && !isFinal; index++ {
+		abandoned[index].Result, abandoned[index].Code = ResultUnknown, 0
+		isFinal, err = r.handleResult(&abandoned[index])
+	}
+	return isFinal, err
 }
 
 func convertCode(description string, code uint64) error {

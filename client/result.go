@@ -34,7 +34,7 @@ var (
 	ErrUnverified = errors.New("the delivery cannot be verified, because the track has crossed a plain moq-lite-04 session")
 )
 
-// Report is the result of one call of the publisher's Producer. A later one replaces it if that publisher returns.
+// Report is the result of one call of the publisher's Producer. A later one of the same call replaces it if that publisher returns.
 type Report struct {
 	PublicationID uint64
 	Result        Result
@@ -51,21 +51,19 @@ type resultSet struct {
 	settled   Result        // The worst of the others.
 }
 
+// addResult keeps the result of a publication that never answered for good: no later log shows what that one has had.
 func (s *resultSet) addResult(event media.Event) {
-	s.removeResult(event)
+	if event.OvertakesResults {
+		s.settled = max(s.settled, ResultUnknown)
+	}
+	if event.Log == 0 {
+		s.settled = max(s.settled, event.Result)
+		return
+	}
+	s.revisable = slices.DeleteFunc(s.revisable, func(earlier media.Event) bool { return earlier.Log == event.Log })
 	if s.revisable = append(s.revisable, event); len(s.revisable) > maxRevisableResults {
 		s.settled, s.revisable = max(s.settled, s.revisable[0].Result), s.revisable[1:]
 	}
-}
-
-// removeResult forgets the result of the log of event, and that its publication has not answered.
-func (s *resultSet) removeResult(event media.Event) {
-	s.revisable = slices.DeleteFunc(s.revisable, func(earlier media.Event) bool {
-		if earlier.Log == 0 {
-			return earlier.Publication.ID == event.Publication.ID
-		}
-		return earlier.Log == event.Log
-	})
 }
 
 func (s *resultSet) getWorst() Result {

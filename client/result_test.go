@@ -202,7 +202,6 @@ func TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLaten
 
 func TestResultOfALogIsRevisedWhenItsPublisherReturns(t *testing.T) {
 	var results resultSet
-	results.addResult(media.Event{Publication: media.Publication{ID: firstID}, Result: ResultUnknown})
 	results.addResult(media.Event{Publication: media.Publication{ID: firstID}, Log: 1, Result: ResultMissing})
 	assert.Equal(t, ResultMissing, results.getWorst())
 	results.addResult(media.Event{Publication: media.Publication{ID: secondID}, Log: 1, Result: ResultComplete})

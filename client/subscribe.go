@@ -43,11 +43,11 @@ type SubscribeOptions struct {
 	OnReport func(report Report)
 }
 
-func (o SubscribeOptions) getPreferences(properties media.TrackProperties) media.Preferences {
-	if o.MaxLatency == 0 && !properties.IsOrdered {
-		o.MaxLatency = maxLatency
+func (o SubscribeOptions) makeViewerConfig(track media.Track) media.ViewerConfig {
+	return media.ViewerConfig{
+		Track: track, Preferences: media.Preferences{MaxLatency: cmp.Or(o.MaxLatency, maxLatency), Priority: o.Priority},
+		KeepsOrderedLogs: o.MaxLatency == 0, ReplaysOpenGroups: true, OutlastsAnnouncement: true,
 	}
-	return media.Preferences{MaxLatency: o.MaxLatency, Priority: o.Priority}
 }
 
 // Subscribe calls handleFrame with the frames of a track, from the start of its newest group. It waits
@@ -81,8 +81,7 @@ func (c *Client) SubscribeWithOptions(
 		return ResultPending, fmt.Errorf("MaxLatency is %v, expected 0 to %v", options.MaxLatency, maxLatency)
 	}
 	track := media.Track{Broadcast: name, Name: trackName}
-	preferences := options.getPreferences(media.TrackProperties{})
-	viewer := c.publisher.NewViewer(media.ViewerConfig{Track: track, Preferences: preferences, ReplaysOpenGroups: true, OutlastsAnnouncement: true})
+	viewer := c.publisher.NewViewer(options.makeViewerConfig(track))
 	defer viewer.Close()
 	followed := c.followName(name, viewer)
 	defer c.unfollowName(name, viewer)
@@ -107,6 +106,8 @@ type followedName struct {
 	viewers  map[*moqclient.Viewer]struct{}
 	latestID uint64    // Of the publication that was shown last.
 	endTime  time.Time // Of the latest end.
+	// connectedDurationAtEnd is that of Client.connectionClock at endTime.
+	connectedDurationAtEnd time.Duration
 	// announcingSession is the latest session that has announced the name, and so grants it.
 	announcingSession *moqclient.Session
 }
@@ -205,7 +206,7 @@ func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
 		return
 	}
 	if event != nil && !event.IsActive {
-		followed.endTime = time.Now()
+		followed.endTime, followed.connectedDurationAtEnd = time.Now(), c.connectionClock.getConnectedDuration()
 	}
 	for viewer := range followed.viewers {
 		followed.updateViewerLocked(name, viewer)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 type cursorState uint8
@@ -20,8 +21,9 @@ type cursor struct {
 	*progress // Nil while it resolves.
 	viewer    *Viewer
 	state     cursorState
-	question  Query // The QueryCurrent.
+	question  Query // The QueryCurrent, unless seeksPreviousLog.
 	waiter    waiter
+	lateStart lateStart
 	events    []Event // They precede the next record.
 	outcome   Event   // The last event, or the zero value.
 
@@ -33,14 +35,17 @@ type cursor struct {
 	hasHead         bool // It is not followed, and progress.limit is the writer's head from after that.
 	hasSuccessor    bool // Another cursor looks for the next log of its publication.
 	isMuted         bool // A later log is being passed, so it only determines its result.
-	mayInterrupt    bool // Its log has ended while it was muted, so a new object unmutes it.
+	mayInterrupt    bool // It is muted, but a new object unmutes it, because it had stalled or its log has ended since.
 	hasPassedObject bool
 	// precedesCompletion is set if it has overtaken a completed log. It is finished first, but its end is not that of the track.
 	precedesCompletion bool
 	// isRepeatingQuery is set once it has ignored an assumed head.
 	isRepeatingQuery bool
+	// interruptingObject has last unmuted it. No object does so twice, because the replay before it may never finish in time.
+	interruptingObject Range
 
 	startTime   timing.Time
+	dueTime     timing.Time // What its publisher has written from then on is due.
 	retryTime   timing.Time // It sends no QueryCurrent before this.
 	leaveTime   timing.Time // When it ceased to be followed.
 	blockedTime timing.Time // Since when it has had a record while it was not the first cursor.
@@ -65,8 +70,12 @@ type progress struct {
 	retryCount             int   // How often the log has been gone since the last record.
 	lostObject             Range // The first that is known to exist. It has been recovered if lost no longer has it.
 	hasAssumption          bool
-	splicedLog             LogID      // The unverified log that this one continues after a move, or 0.
-	nextLog                *LogHeader // A later log of the same publisher, or nil.
+	hasUnknownStart        bool        // Groups before start may have been due.
+	waitStartTime          timing.Time // The dueTime of its first cursor.
+	// endedPublications are those of the log once its writer has stated that no other follows.
+	endedPublications []Publication
+	splicedLog        LogID      // The unverified log that this one continues after a move, or 0.
+	nextLog           *LogHeader // A later log of the same publisher, or nil.
 }
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
@@ -85,6 +94,7 @@ func (c *cursor) startReading(r *replica, p *progress) {
 		}
 	}
 	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
+	c.applyPreferences()
 	c.attachTo(r)
 	c.pending, p.remainder = append(c.pending, p.remainder...), nil
 	if p.lost.IsUnbounded() {
@@ -97,6 +107,12 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	c.replayOpenGroups(c.announcementNumber > p.lastAnnouncementNumber+1)
 	p.lastPublication, p.lastShownID, p.lastAnnouncementNumber = c.publication, c.shownID, c.announcementNumber
 	c.queueStart()
+}
+
+func (c *cursor) applyPreferences() {
+	if c.preferences = c.viewer.config.Preferences; c.isSequential && c.viewer.config.KeepsOrderedLogs {
+		c.preferences.MaxLatency = 0
+	}
 }
 
 // setLimit moves the end of the positions that are due.
@@ -184,7 +200,7 @@ func (c *cursor) settleWithResult() {
 	switch {
 	case c.lost.Overlaps(c.lostObject) || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
 		result = ResultMissing
-	case len(uncovered)+len(c.lost) > 0, c.hasGapAtSplice(), c.end.IsAssumed && c.nextLog != nil && !c.hasTailBefore(c.nextLog):
+	case len(uncovered)+len(c.lost) > 0, c.hasUnknownStart, c.hasGapAtSplice(), c.end.IsAssumed && c.nextLog != nil && !c.hasTailBefore(c.nextLog):
 		result = ResultUnknown
 	case c.hasAssumption || c.header.IsUnverified || len(c.assumed) > 0:
 		result = ResultUnverified
@@ -221,14 +237,19 @@ func (c *cursor) settleWith(outcome Event) {
 	c.viewer.notifyReady()
 }
 
-// handleReset reports a refusal. That of a publication which is no longer announced says nothing about the present one.
+// handleReset reports a refusal. That of a publication which is no longer announced says nothing about the present one, and gives a result.
 func (c *cursor) handleReset(code uint64) {
-	switch {
+	switch reason := transport.ConvertErrorCode(code); {
 	case c.isFollowed:
+		c.viewer.unansweredWait = unansweredWait{c.publication, c.dueTime}
 		c.settleWith(Event{Kind: EventRefusal, Code: code})
 	case c.state == cursorReading:
 		c.settleWithResult()
-	default:
+	case reason == transport.CodeNotFound: // The publisher has stated that it has no such track.
 		c.settleWith(Event{})
+	case reason == transport.CodeOverloaded || reason == transport.CodeLimitExceeded:
+		c.retryTime = c.viewer.track.node.now + RetryInterval
+	default:
+		c.settleUnresolved()
 	}
 }

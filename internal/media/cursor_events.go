@@ -1,6 +1,10 @@
 package media
 
-import "github.com/relaymesh/relaymesh/internal/core/timing"
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
 
 func (c *cursor) labelEvent(event Event) Event {
 	if event.Publication, event.ShownID = c.publication, c.shownID; c.progress != nil {
@@ -38,6 +42,14 @@ func (c *cursor) handleReady() {
 }
 
 func (*cursor) handleProgress() {}
+
+// getBusyDuration does not count the time for which the viewer has held objects back, because the consumer was then idle.
+func (c *cursor) getBusyDuration() time.Duration {
+	if v := c.viewer; v.isReady && !c.isMuted {
+		return v.track.node.getTimelyTime() - v.readyTime
+	}
+	return 0
+}
 
 // handleUnavailable gives up the rest of each group too, because objects are passed without a gap.
 func (c *cursor) handleUnavailable(unavailable Unavailable) {
@@ -95,7 +107,10 @@ func (c *cursor) handleEnd(end Record) {
 	if c.end = end; end.Reason == EndCompleted && !c.precedesCompletion {
 		c.discardSuccessors()
 	}
-	c.mayInterrupt = c.isMuted && end.Reason != EndStopped && c.viewer.config.OutlastsAnnouncement
+	if end.Reason != EndStopped && !end.IsAssumed && !c.header.IsUnverified {
+		c.endedPublications = c.replica.publications
+	}
+	c.mayInterrupt = c.isMuted && (c.mayInterrupt || end.Reason != EndStopped && c.viewer.config.OutlastsAnnouncement)
 }
 
 func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
@@ -138,7 +153,8 @@ func (c *cursor) dropObject(object Range) bool {
 	if !c.isMuted && !followsGap {
 		return false
 	}
-	if c.mayInterrupt && !followsGap && !c.passed.Contains(object.Start) {
+	if c.mayInterrupt && !followsGap && !c.passed.Contains(object.Start) && object != c.interruptingObject {
+		c.interruptingObject = object
 		c.pending.Add(object) // It follows an EventStart.
 		c.interruptSuccessors()
 		return true

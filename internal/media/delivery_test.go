@@ -96,7 +96,9 @@ func TestRefusalReachesTheViewer(t *testing.T) {
 func TestSlowViewerSkipsGroupsWithoutAnError(t *testing.T) {
 	for name, setSlow := range map[string]func(*testViewer, bool){
 		"consumer": func(v *testViewer, isSlow bool) { v.isStalled = isSlow },
-		"link":     func(v *testViewer, isSlow bool) { v.link.remote.holdsRecords = isSlow },
+		"link": func(v *testViewer, isSlow bool) {
+			v.link.remote.holdsRecords, v.link.remote.isCongested = isSlow, true
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newTestPath(t, ViewerConfig{Preferences: Preferences{MaxLatency: time.Second}})

@@ -36,6 +36,8 @@ type Event struct {
 	Reason EndReason
 	// PrecedesCompletion is for EventResult. The log has overtaken a completed one, whose result follows, so Reason does not end the track.
 	PrecedesCompletion bool
-	IsRepeated         bool // The viewer has passed this object under an earlier ShownID.
-	MayBeRepeated      bool // The viewer has passed this position in another log, and one of the two is unverified.
+	// OvertakesResults is for the EventResult of a failed log. Earlier logs have yet to get theirs.
+	OvertakesResults bool
+	IsRepeated       bool // The viewer has passed this object under an earlier ShownID.
+	MayBeRepeated    bool // The viewer has passed this position in another log, and one of the two is unverified.
 }

@@ -53,7 +53,9 @@ type linkEnd struct {
 	ready        []SubscriptionID
 	isBlocked    bool // It sends nothing.
 	holdsRecords bool // It sends only messages.
+	isCongested  bool // Its link, and not its node, is the cause of holdsRecords.
 	rejectCode   uint64
+	editMessage  func(Message) Message // Of those that it sends. It may be nil.
 }
 
 func (m *testMesh) addNode(config Config) *testNode {
@@ -71,6 +73,7 @@ func (n *testNode) linkTo(other *testNode) *linkEnd {
 		e := &linkEnd{}
 		e.Session = owner.AddSession(SessionConfig{
 			IsSearchable: n.isRelay() && other.isRelay(), OnDeliveryReady: func(id SubscriptionID) { e.ready = append(e.ready, id) },
+			IsLinkCongested: func(SubscriptionID) bool { return e.isCongested },
 		})
 		n.mesh.ends = append(n.mesh.ends, e)
 		return e
@@ -98,6 +101,9 @@ func (e *linkEnd) transferOutput(tb testing.TB) (hasOutput bool) {
 		return false
 	}
 	for message := e.TakeMessage(); message != nil; message = e.TakeMessage() {
+		if e.editMessage != nil {
+			message = e.editMessage(message)
+		}
 		if hasOutput = true; e.remote.rejectCode != 0 {
 			e.remote.RejectMessage(message, e.remote.rejectCode)
 		} else {

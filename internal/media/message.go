@@ -43,6 +43,7 @@ type Query struct {
 	Via         Publication // For QueryLocate.
 	// ResumeGroup is for QueryCurrent: 1 plus the first group that a viewer asks for or lacks of an earlier log, or 0.
 	// If Log is unverified, it also states that the same publisher has sent that group before it moved.
+	// For QueryHead it is 0, or 1 plus an age of the log in milliseconds, which asks for Answer.StartGroup. Version 0.4 ignores that.
 	ResumeGroup uint64
 	Priority    uint8 // For QueryCurrent: that of the first viewer.
 	// ResumeDigest is for an unverified Log: the Object.ComputeDigest of the first object of ResumeGroup, or 0.
@@ -57,7 +58,8 @@ type Answer struct {
 	Log   LogInfo
 	// Subscription, if not 0, is that of the Query. It is now open, as after a Request for all groups from StartGroup on.
 	Subscription SubscriptionID
-	StartGroup   uint64
+	// StartGroup is for a QueryHead with a ResumeGroup: 1 plus the group that was the newest at that age, or 0 if that is unknown.
+	StartGroup uint64
 }
 
 // Refusal is the negative reply to a Query.
@@ -72,7 +74,7 @@ type Refusal struct {
 // Preferences say how a subscriber's records are scheduled when it cannot take them all at once.
 type Preferences struct {
 	// MaxLatency is how long the subscriber may be behind on a group that has a successor, while the log
-	// has not ended. The rest of the group is then skipped. With 0 nothing is skipped.
+	// has not ended and the subscriber or its link is busy. The rest of the group is then skipped. With 0 nothing is skipped.
 	MaxLatency time.Duration
 	Priority   uint8 // Higher goes first.
 	IsOrdered  bool  // The oldest group always goes first. Otherwise the newest does during congestion.

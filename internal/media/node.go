@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -66,6 +67,7 @@ type Statistics struct {
 type Node struct {
 	config     Config
 	now        timing.Time
+	lateness   time.Duration // The sum of the intervals in which the process did not run although work was due.
 	statistics Statistics
 	isDraining bool
 	// pinnedBytes are those of the acknowledged logs that are still being read. Their publishers may have exited.
@@ -98,7 +100,15 @@ func NewNode(config Config, now timing.Time) *Node {
 }
 
 // Advance sets the time of the following calls.
-func (n *Node) Advance(now timing.Time) { n.now = max(n.now, now) }
+func (n *Node) Advance(now timing.Time) {
+	if now-n.now > congestionDelay && now-congestionDelay > n.GetDeadline() {
+		n.lateness += now - n.now
+	}
+	n.now = max(n.now, now)
+}
+
+// getTimelyTime returns a clock that stands still while the process is paused or starved, which is no subscriber's delay.
+func (n *Node) getTimelyTime() timing.Time { return n.now - n.lateness }
 
 // Run does the work that input and timers have made due, or a part of it if there is much. The rest stays due.
 func (n *Node) Run() {

@@ -2,9 +2,14 @@ package media
 
 import (
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
+
+// maxOvertakenRanges is the number of pending ranges from which a reader takes the oldest
+// group first. The gaps that several hops leave thus stay below MaxRanges, where they count as lost.
+const maxOvertakenRanges = MaxRanges / 4
 
 // readerOwner is a neighbor's subscription or a viewer's cursor.
 type readerOwner interface {
@@ -16,6 +21,8 @@ type readerOwner interface {
 	handleProgress()
 	// handleReset is called when the upstream has reset its subscription. It must detach the reader.
 	handleReset(code uint64)
+	// getBusyDuration returns for how long the consumer or its link has been slower than the records that it could take.
+	getBusyDuration() time.Duration
 }
 
 // reader takes the records of a replica. It holds positions only, so a slow reader pins no memory.
@@ -30,9 +37,13 @@ type reader struct {
 	isSequential   bool // It takes no group before the earlier ones.
 
 	takenEnd     Position    // That of the last record.
+	maxTakenEnd  Position    // The highest of those.
 	requestTime  timing.Time // When the first pending position was requested.
 	progressTime timing.Time // When it last requested or took a record.
 	isReady      bool        // The owner has been woken, and takeRecord has not failed since.
+
+	// The pending groups before evictedEnd.position that are evicted had arrived by evictedEnd.time. It is the zero value for none.
+	evictedEnd arrival
 }
 
 func (d *reader) attachTo(r *replica) {
@@ -128,6 +139,13 @@ func (d *reader) canTakeRecord() bool {
 // getWaitStart returns since when the reader could have taken e.
 func (d *reader) getWaitStart(e *entry) timing.Time { return max(e.arrivalTime, d.requestTime) }
 
+// isLate reports whether the consumer's own slowness has kept it from a record of arrivalTime for longer than the maximum latency.
+func (d *reader) isLate(arrivalTime timing.Time) bool {
+	r := d.replica
+	limit := min(r.node.now, r.endTime) - d.preferences.MaxLatency
+	return d.preferences.MaxLatency > 0 && max(arrivalTime, d.requestTime) < limit && r.node.now-d.owner.getBusyDuration() < limit
+}
+
 // skipLateGroups applies Preferences.MaxLatency. It returns the first readable range that is left, with its entry, or nil.
 func (d *reader) skipLateGroups() (readable Range, first *entry) {
 	r := d.replica
@@ -139,8 +157,7 @@ func (d *reader) skipLateGroups() (readable Range, first *entry) {
 			break
 		}
 		first = r.findEntry(readable.Start)
-		latency := min(r.node.now, r.endTime) - d.getWaitStart(first)
-		if d.preferences.MaxLatency == 0 || latency <= d.preferences.MaxLatency || readable.Start.Group >= r.head.Group {
+		if readable.Start.Group >= r.head.Group || !d.isLate(first.arrivalTime) {
 			break
 		}
 		late := d.pending.Intersect(RangeSet{{End: getLater(readable.Start.GetNextGroup(), first.Range.End.GetGroupStart())}})
@@ -152,6 +169,34 @@ func (d *reader) skipLateGroups() (readable Range, first *entry) {
 		d.dropRanges(Unavailable{Ranges: skipped, IsSkipped: true})
 	}
 	return readable, first
+}
+
+// skipEvictedGroups applies Preferences.MaxLatency to the groups that a cache of less than that time has evicted.
+func (d *reader) skipEvictedGroups() {
+	r := d.replica
+	if d.preferences.MaxLatency == 0 || len(d.pending) == 0 || len(r.evicted) == 0 {
+		return
+	}
+	evicted := r.subtractKnown(d.pending.Intersect(r.evicted))
+	if len(evicted) == 0 || !evicted[0].Start.IsBefore(d.evictedEnd.position) {
+		d.evictedEnd = arrival{}
+	} else if d.isLate(d.evictedEnd.time) {
+		var late RangeSet
+		for _, groups := range evicted.Intersect(RangeSet{{End: d.evictedEnd.position}}) {
+			if late.Add(groups); groups.End.Index > 0 {
+				late.Add(Range{groups.End, groups.End.GetNextGroup()})
+			}
+		}
+		d.evictedEnd, evicted = arrival{}, evicted.Subtract(late)
+		r.node.statistics.SkippedGroupCount++
+		d.dropRanges(Unavailable{Ranges: d.pending.Intersect(late), IsSkipped: true})
+	}
+	if len(evicted) > 0 && d.evictedEnd == (arrival{}) {
+		end := evicted[len(evicted)-1].End
+		if next := r.findNextGroup(end.Group - 1 + min(end.Index, 1)); next != nil {
+			d.evictedEnd = arrival{next.start.GetGroupStart(), next.firstTime}
+		}
+	}
 }
 
 // takeRecord returns the next record, which starts at a pending position. The end goes first, because it is small and bounds the rest.
@@ -170,7 +215,12 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 		return Record{}, false
 	}
 	isOrdered := d.preferences.IsOrdered || r.header.Properties.IsOrdered || r.hasEnded()
-	if !isOrdered && next.Kind == RecordObject && r.node.now-d.getWaitStart(next) > congestionDelay {
+	switch {
+	case r.header.Properties.IsOrdered && !d.isSequential && readable.Start.IsBefore(d.maxTakenEnd):
+		if live, isLive := d.findLiveReadable(); isLive {
+			readable, next = live, r.findEntry(live.Start)
+		}
+	case !isOrdered && next.Kind == RecordObject && r.node.now-d.getWaitStart(next) > congestionDelay:
 		if newest, hasNewest := d.findNewestReadable(); hasNewest {
 			readable, next = newest, r.findEntry(newest.Start)
 		}
@@ -181,12 +231,23 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 	return record, true
 }
 
+// findLiveReadable returns the range after all that the reader has taken, if that has just
+// arrived. The records that a relay fetches again for a slow viewer then delay none of its others.
+func (d *reader) findLiveReadable() (readable Range, isFound bool) {
+	r := d.replica
+	readable, isFound = d.findReadable(r.stored, d.maxTakenEnd)
+	return readable, isFound && r.node.now-r.findEntry(readable.Start).arrivalTime < RetryInterval && len(d.pending) < maxOvertakenRanges
+}
+
 // findNewestReadable returns the next range of the newest group. For a reader
 // that skips late groups, it otherwise returns that of the latest group that it can read.
 func (d *reader) findNewestReadable() (readable Range, isFound bool) {
 	r := d.replica
 	if rest := r.findEntry(d.takenEnd); rest != nil && rest.Kind == RecordEmpty && d.takenEnd.Index > 0 && d.pending.Contains(d.takenEnd) {
 		return d.findReadable(r.stored, d.takenEnd) // The end of a group follows its last object at once.
+	}
+	if len(d.pending) >= maxOvertakenRanges {
+		return Range{}, false
 	}
 	readable, isFound = d.findReadable(r.stored, r.head.GetGroupStart())
 	for index := len(d.pending) - 1; index >= 0 && !isFound && d.preferences.MaxLatency > 0; index-- {
@@ -203,7 +264,7 @@ func (d *reader) recordProgress(taken Record) {
 		d.assumed.addRecent(d.pending.Intersect(RangeSet{taken.Range})...)
 	}
 	d.pending.Remove(taken.Range)
-	d.takenEnd = taken.Range.End
+	d.takenEnd, d.maxTakenEnd = taken.Range.End, getLater(d.maxTakenEnd, taken.Range.End)
 	d.progressTime = d.replica.node.now
 	if d.replica.writer != nil {
 		d.replica.writer.handleDelivery(taken)

@@ -245,6 +245,7 @@ func (r *replica) reportLoss(ranges RangeSet) {
 func (r *replica) reviewState() {
 	for _, d := range r.readers {
 		d.skipLateGroups()
+		d.skipEvictedGroups()
 		d.limitPendingRanges()
 		r.useTime = r.node.now
 	}

@@ -59,7 +59,7 @@ func (s *Session) openReservedSubscription(w *waiter, q *query, r *replica, answ
 
 func (s *Session) handleAnswer(answer Answer) {
 	if q := s.findQuery(answer.Query); q != nil {
-		reserved, r := q.releaseReservation(), q.handleAnswer(answer.Log)
+		reserved, r := q.releaseReservation(), q.handleAnswer(answer)
 		if reserved.session == s && reserved.id == answer.Subscription && r.upstream == nil && r.writer == nil && len(r.readers) > 0 {
 			r.addUpstream(s, reserved.id)
 			u, publications := r.upstream, answer.Log.Publications

@@ -6,11 +6,27 @@ import "slices"
 
 func (c *cursor) reviewResolution() {
 	t := c.viewer.track
-	if !c.isFollowed && t.isDue(c.leaveTime+SettleTimeout) {
+	if c.awaitsLateStart() {
+		c.lateStart.replica.useTime = t.node.now
+	}
+	switch {
+	case c.hasReadLastLog():
+		c.settleWith(Event{})
+	case !c.isFollowed && t.isDue(c.leaveTime+SettleTimeout):
 		c.settleUnresolved()
-	} else if t.isDue(c.retryTime) && !c.awaitsPredecessor() {
+	case !t.isDue(c.retryTime):
+	case c.awaitsLateStart():
+		t.awaitReply(&c.waiter, c.makeStartQuery())
+	case !c.awaitsPredecessor():
 		t.awaitReply(&c.waiter, c.question)
 	}
+}
+
+// hasReadLastLog reports whether an earlier cursor has had the end of the last log of the publication, so that this one needs no answer.
+func (c *cursor) hasReadLastLog() bool {
+	return !c.seeksPreviousLog() && slices.ContainsFunc(c.viewer.history, func(p *progress) bool {
+		return p.waitStartTime <= c.dueTime && hasPublication(p.endedPublications, c.publication)
+	})
 }
 
 // settleUnresolved ends a cursor whose publication may have had a log.
@@ -21,13 +37,16 @@ func (c *cursor) handleReply(outcome reply) {
 	case c.state == cursorReading:
 		c.handleHead(outcome)
 	case c.state == cursorSettled:
+	case c.awaitsLateStart():
+		c.lateStart.isAnswered, c.lateStart.group = true, outcome.startGroup
+		c.handleLog(c.lateStart.replica)
 	case outcome.replica != nil:
 		c.handleLog(outcome.replica)
 	case !outcome.refusal.IsAbsent:
 		c.handleReset(outcome.refusal.Code)
 	case c.isFollowed:
 		c.startTime = c.viewer.track.node.now
-		c.retryTime = c.startTime + RetryInterval
+		c.dueTime, c.retryTime = c.startTime, c.startTime+RetryInterval
 	case c.viewer.track.node.now-c.startTime >= Retention:
 		c.settleUnresolved() // A log could have expired meanwhile.
 	case outcome.refusal.Code != 0 && c.leaveTime-c.startTime >= RetryInterval: // A working route would have answered before the end.
@@ -47,9 +66,9 @@ func (c *cursor) handleLog(r *replica) {
 		return
 	}
 	if p == nil {
-		c.finishEarlierLogs(r)
-		p = v.addProgress(r, c.question.ResumeGroup)
-		c.spliceLog(r, p)
+		if p = c.startProgress(r); p == nil {
+			return
+		}
 	}
 	if c.publication == AnyPublication {
 		c.publication, c.shownID = r.getLocation(), r.getLocation().ID
@@ -73,8 +92,33 @@ func (c *cursor) handleLog(r *replica) {
 	c.startReading(r, p)
 }
 
+// startProgress returns the viewer's new progress in r, or nil if the cursor must first ask where that starts.
+func (c *cursor) startProgress(r *replica) *progress {
+	c.inheritDueTime(r)
+	needsLateStart := c.needsLateStart(r)
+	if needsLateStart && c.lateStart.replica != r {
+		c.lateStart = lateStart{replica: r}
+		return nil
+	}
+	c.finishEarlierLogs(r)
+	c.findPreviousLog(r)
+	p := c.viewer.addProgress(r, c.question.ResumeGroup)
+	if p.waitStartTime = c.dueTime; needsLateStart {
+		c.applyLateStart(p)
+	}
+	c.lateStart = lateStart{}
+	c.spliceLog(r, p)
+	return p
+}
+
 // answersFor reports whether r, which the cursor has found, is also the log that earlier is looking for, or continues that.
 func (c *cursor) answersFor(earlier *cursor, r *replica) bool {
+	if earlier.seeksPreviousLog() {
+		return earlier.question.Log == r.header.ID
+	}
+	if known := earlier.lateStart.replica; known != nil {
+		return known == r
+	}
 	return hasPublication(r.publications, earlier.publication) || r.header.IsUnverified && earlier.announcementNumber == c.announcementNumber
 }
 
@@ -116,7 +160,7 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 	case p != nil:
 		return r.header.ID != c.question.Log
 	case r.isStopped && c.question.ResumeGroup == 0: // It may have been produced for others, before this announcement.
-		return r.endTime >= c.startTime
+		return r.endTime >= min(c.startTime, c.dueTime)
 	}
 	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
 }
@@ -141,7 +185,7 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 			index = slices.Index(v.cursors, c)
 			earlier := v.insertCursor(index, p.lastAnnouncementNumber, p.lastShownID, Query{Publication: p.lastPublication})
 			earlier.stopFollowing()
-			earlier.isMuted = c.isMuted
+			earlier.isMuted, earlier.mayInterrupt = c.isMuted, c.mayInterrupt
 			earlier.startReading(v.track.openReplica(p.header.ID), p)
 		}
 		earlier := v.cursors[index]
@@ -158,7 +202,7 @@ func (c *cursor) replaceCursor(earlier *cursor) {
 
 // skipLog asks for the log after r. p is the viewer's progress in r, or nil. No log follows a completion or a failure that it has had.
 func (c *cursor) skipLog(r *replica, p *progress) {
-	if p != nil && (p.end.Reason == EndCompleted || p.end.Reason == EndFailed) {
+	if c.lateStart = (lateStart{}); c.seeksPreviousLog() || p != nil && (p.end.Reason == EndCompleted || p.end.Reason == EndFailed) {
 		c.settleWith(Event{})
 		return
 	}

@@ -11,6 +11,9 @@ type SessionConfig struct {
 	OnReady func()
 	// OnDeliveryReady is called when TakeDelivery may have a result for id after it had none.
 	OnDeliveryReady func(id SubscriptionID)
+	// IsLinkCongested reports whether the records of id wait for the link, and not for this process. Only that counts towards
+	// Preferences.MaxLatency, so nothing is skipped if it is nil.
+	IsLinkCongested func(id SubscriptionID) bool
 	// IsSearchable lets the node ask this neighbor for publications that its own Router lacks. A relay sets it for its peers.
 	IsSearchable bool
 	IsAdapter    bool // The neighbor is an adapter in this process.
@@ -121,7 +124,7 @@ func (s *Session) sendReply(w *waiter, q *query, outcome reply) {
 		s.sendMessage(outcome.refusal)
 		return
 	}
-	answer := Answer{Query: w.id, Log: outcome.replica.describeLog()}
+	answer := Answer{Query: w.id, Log: outcome.replica.describeLog(), StartGroup: outcome.startGroup}
 	answer.Log.IsHeadAssumed = outcome.isHeadAssumed
 	s.openReservedSubscription(w, q, outcome.replica, &answer)
 	s.sendMessage(answer)

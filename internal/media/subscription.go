@@ -3,6 +3,9 @@ package media
 import (
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // Delivery is a record to send.
@@ -23,6 +26,8 @@ type Subscription struct {
 	session *Session
 	id      SubscriptionID
 	onReady func()
+	// busyTime is the Node.getTimelyTime since which it has had records to take and a congested link.
+	busyTime timing.Time
 }
 
 func (s *Session) addSubscription(id SubscriptionID, r *replica) *Subscription {
@@ -115,11 +120,19 @@ func (b *Subscription) removeSubscription(cause departure) {
 }
 
 func (b *Subscription) handleReady() {
-	if b.onReady != nil {
+	if b.busyTime = b.replica.node.getTimelyTime(); b.onReady != nil {
 		b.onReady()
 	} else if b.session.config.OnDeliveryReady != nil {
 		b.session.config.OnDeliveryReady(b.id)
 	}
+}
+
+func (b *Subscription) getBusyDuration() time.Duration {
+	now, isCongested := b.replica.node.getTimelyTime(), b.session.config.IsLinkCongested
+	if !b.isReady || isCongested == nil || !isCongested(b.id) {
+		b.busyTime = now
+	}
+	return now - b.busyTime
 }
 
 func (b *Subscription) handleUnavailable(message Unavailable) {

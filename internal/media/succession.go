@@ -6,14 +6,15 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// A viewer passes one log at a time. A log that delays a live successor for too long is muted: it then only determines its result.
+// A viewer passes one log at a time. A log that delays a successor for too long is muted: it then only determines its result.
 
 // isBlocking reports whether later cursors wait for this one.
 func (c *cursor) isBlocking() bool { return c.state != cursorSettled && !c.isMuted }
 
-// limitDelay mutes the cursors that have kept a live successor waiting for too long.
+// limitDelay mutes the cursors that have kept a successor waiting for too long.
 func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
-	if successor.replica.hasEnded() {
+	hasEnded := successor.replica.hasEnded()
+	if hasEnded && !v.config.OutlastsAnnouncement { // Such a viewer cannot return to a muted log.
 		return
 	}
 	if !successor.canTakeRecord() {
@@ -22,31 +23,40 @@ func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
 	}
 	successor.blockedTime = min(successor.blockedTime, v.track.node.now)
 	for _, c := range predecessors {
-		if c.isBlocking() && v.track.isDue(c.getMuteTime(successor.blockedTime)) {
+		if c.isBlocking() && v.track.isDue(c.getMuteTime(successor.blockedTime, hasEnded)) {
 			c.muteObjects()
 		}
 	}
 }
 
-func (c *cursor) getMuteTime(blockedTime timing.Time) timing.Time {
+// getMuteTime lets an ordered log without skips, and any log before one that has ended, finish for as long as it makes progress.
+func (c *cursor) getMuteTime(blockedTime timing.Time, hasSuccessorEnded bool) timing.Time {
+	awaitsProgress := c.state == cursorReading && (hasSuccessorEnded || c.isSequential && c.preferences.MaxLatency == 0)
 	switch r := c.replica; {
+	case awaitsProgress && c.canTakeRecord():
+		return timing.Infinity
+	case c.state == cursorResolving && (c.seeksPreviousLog() || c.awaitsLateStart()): // Its route has just delivered an answer.
+		return blockedTime + MaxSuccessorDelay
 	case c.isRepeatingQuery && c.isSilent():
 		return c.leaveTime + assumedHeadDelay + RetryInterval
 	case c.state == cursorResolving || c.isSilent():
 		return blockedTime + UnansweredSuccessorDelay
 	case r.end.Reason == EndCompleted:
 		return timing.Infinity
+	case awaitsProgress:
+		return max(blockedTime, r.arrivalTime, c.progressTime) + MaxSuccessorDelay
 	case c.canSkipRest():
 		if _, first := c.skipLateGroups(); first != nil {
-			return min(blockedTime+MaxSuccessorDelay, c.getWaitStart(first)+c.preferences.MaxLatency)
+			busyTime := r.node.now - c.getBusyDuration()
+			return min(max(blockedTime, busyTime)+MaxSuccessorDelay, max(c.getWaitStart(first), busyTime)+c.preferences.MaxLatency)
 		}
 	}
 	return blockedTime + MaxSuccessorDelay
 }
 
-// isSilent reports whether no record, head or end of the log has arrived since the cursor ceased to be followed.
+// isSilent reports whether no record, head or end of the log has arrived since the cursor ceased to be followed, or has interrupted a successor.
 func (c *cursor) isSilent() bool {
-	return (!c.hasHead || c.limit == Infinity) && !c.replica.hasEnded() && c.replica.arrivalTime <= c.leaveTime
+	return (!c.hasHead || c.limit == Infinity) && c.interruptingObject.IsEmpty() && !c.replica.hasEnded() && c.replica.arrivalTime <= c.leaveTime
 }
 
 // canSkipRest reports whether only the consumer delays the cursor, and allows skips.
@@ -58,8 +68,14 @@ func (c *cursor) muteObjects() {
 	if c.canSkipRest() {
 		c.dropRanges(Unavailable{Ranges: c.pending.Intersect(c.replica.stored), IsSkipped: true})
 	}
-	c.isMuted = true
+	hasStalled := c.state == cursorResolving || c.isSilent() || !c.canTakeRecord() && c.replica.node.now-c.replica.arrivalTime >= RetryInterval
+	c.isMuted, c.mayInterrupt = true, hasStalled && c.viewer.config.OutlastsAnnouncement
 	c.viewer.notifyReady()
+}
+
+// isFinalFailure reports whether the cursor's outcome ends a call of the Go package, which then needs no result of a muted log.
+func (c *cursor) isFinalFailure() bool {
+	return c.outcome.Reason == EndFailed && !c.precedesCompletion && c.viewer.config.OutlastsAnnouncement
 }
 
 // isUndecided reports whether a muted cursor leaves its objects in the cache, because its log may yet turn out to be completed.
@@ -91,12 +107,13 @@ func (c *cursor) discardSuccessors() {
 	}
 }
 
-// interruptSuccessors passes the rest of a log that has ended after all. The successors then resume.
+// interruptSuccessors passes the late rest of a muted log. The successors then resume.
 func (c *cursor) interruptSuccessors() {
 	c.isMuted, c.mayInterrupt = false, false
+	isOtherShown := c.announcementNumber != c.viewer.announcementCount // Groups of one announcement may interleave.
 	for _, resumed := range c.viewer.cursors[slices.Index(c.viewer.cursors, c):] {
 		if resumed.blockedTime = timing.Infinity; resumed.state == cursorReading && !resumed.isMuted {
-			resumed.replayOpenGroups(true)
+			resumed.replayOpenGroups(isOtherShown)
 			resumed.requestTime = c.replica.node.now
 			resumed.queueStart()
 		}
@@ -125,7 +142,7 @@ func (c *cursor) replayOpenGroups(wasInterrupted bool) {
 		return
 	}
 	for _, pending := range slices.Clone(c.pending) {
-		if replayed := (Range{pending.Start.GetGroupStart(), pending.Start}); r.stored.Covers(replayed) && c.passed.Covers(replayed) {
+		if replayed := (Range{pending.Start.GetGroupStart(), pending.Start}); c.passed.Covers(replayed) {
 			c.pending.Add(replayed)
 		}
 	}
@@ -145,7 +162,7 @@ func (c *cursor) mayHaveSuccessor() bool {
 func (c *cursor) followNextLog() {
 	question := Query{Publication: c.publication, ResumeGroup: c.getResumeGroup()}
 	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, c.announcementNumber, c.shownID, question)
-	next.isFollowed, next.isMuted = c.isFollowed, c.isMuted
+	next.isFollowed, next.isMuted, next.mayInterrupt = c.isFollowed, c.isMuted, c.mayInterrupt
 	next.leaveTime, c.hasSuccessor = next.startTime, true
 	c.stopFollowing()
 	if !c.replica.hasEnded() {

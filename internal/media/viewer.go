@@ -13,8 +13,8 @@ const maxHistoryCount = 64
 type ViewerConfig struct {
 	Track       Track
 	Preferences Preferences
-	// Start, if HasStart is set, is the first position in the first log. Otherwise, and in later logs, the viewer starts
-	// at the first group of a log that is younger than itself, and at the newest group of an older one.
+	// Start, if HasStart is set, is the first position in the first log, and the lowest in the later ones of a Go publisher.
+	// Otherwise the viewer starts at the first group of a log that is younger than itself, and at the newest group of an older one.
 	Start    Position
 	HasStart bool
 	// AcceptsPartialStart starts no earlier than where an adapter has joined a log.
@@ -24,8 +24,10 @@ type ViewerConfig struct {
 	ReplaysOpenGroups bool
 	// OutlastsAnnouncement keeps reading a log while nothing is announced, for as long as its writer answers.
 	// The publisher may have moved to a publication that ends before it is announced. It also passes
-	// the last objects of a publisher that has left if they arrive after a successor has begun.
+	// the last objects of a replaced log if they arrive after a successor has begun, and what was written before a late answer.
 	OutlastsAnnouncement bool
+	// KeepsOrderedLogs makes Preferences.MaxLatency 0 for each log with TrackProperties.IsOrdered.
+	KeepsOrderedLogs bool
 	// OnReady is called when TakeEvent may have a result after it had none.
 	OnReady func()
 }
@@ -41,8 +43,10 @@ type Viewer struct {
 	cursors           []*cursor   // In the order of their announcements, until their last event is taken.
 	history           []*progress // The latest last.
 	announcementCount int
-	isReady           bool // OnReady has been called, and TakeEvent has not failed since.
-	isFinished        bool // It is closed, or has had a completed log.
+	unansweredWait    unansweredWait
+	readyTime         timing.Time // Node.getTimelyTime when isReady was last set.
+	isReady           bool        // OnReady has been called, and TakeEvent has not failed since.
+	isFinished        bool        // It is closed, or has had a completed log.
 
 	// Most viewers read one log. Its state is in the viewer's own allocation, because a frame misses the cache and the TLB for each.
 	initialCursors  [1]*cursor
@@ -54,6 +58,7 @@ type Viewer struct {
 func (n *Node) AddViewer(config ViewerConfig) *Viewer {
 	config.Start = limitBound(config.Start)
 	v := &Viewer{track: n.openTrack(config.Track), config: config, startTime: n.now, end: Infinity}
+	v.unansweredWait.dueTime = n.now
 	v.track.viewers, v.cursors = append(v.track.viewers, v), v.initialCursors[:0]
 	return v
 }
@@ -79,6 +84,7 @@ func (v *Viewer) SetAnnouncedAs(publication Publication, shownID uint64) {
 		v.announcementCount++
 	}
 	c := v.insertCursor(len(v.cursors), v.announcementCount, shownID, Query{Publication: publication})
+	c.dueTime = v.takeDueTime(publication)
 	if previous := c.findContinuedProgress(); previous != nil {
 		c.question.Log, c.question.ResumeGroup = previous.header.ID, previous.tail.endGroup
 		c.question.ResumeDigest = v.track.node.ComputeResumeDigest(v.track.key, c.question.Log, c.question.ResumeGroup)
@@ -96,7 +102,7 @@ func (v *Viewer) insertCursor(index, announcementNumber int, shownID uint64, que
 	if c.viewer != nil {
 		c = new(cursor)
 	}
-	*c = cursor{viewer: v, question: question, shownID: shownID, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
+	*c = cursor{viewer: v, question: question, shownID: shownID, isFollowed: true, startTime: now, dueTime: now, retryTime: now, blockedTime: timing.Infinity}
 	c.owner, c.publication, c.preferences, c.waiter.onReply = c, question.Publication, v.config.Preferences, c.handleReply
 	c.firstAnnouncementNumber, c.announcementNumber = announcementNumber, announcementNumber
 	v.cursors = slices.Insert(v.cursors, index, c)
@@ -108,7 +114,7 @@ func (v *Viewer) insertCursor(index, announcementNumber int, shownID uint64, que
 func (v *Viewer) SetPreferences(preferences Preferences) {
 	v.config.Preferences = preferences
 	for _, c := range v.cursors {
-		c.preferences = preferences
+		c.applyPreferences()
 	}
 	v.track.requestReview()
 }
@@ -134,8 +140,8 @@ func (v *Viewer) TakeEvent() (event Event, isFound bool) {
 		if event, isFound = c.takeEvent(); isFound {
 			return event, true
 		}
-		if c.state == cursorSettled && index == 0 { // Results keep the order of the logs.
-			v.cursors, index = removeAt(v.cursors, 0), -1
+		if c.state == cursorSettled && (index == 0 || c.isFinalFailure()) { // Other results keep the order of the logs.
+			v.cursors, c.outcome.OvertakesResults, index = removeAt(v.cursors, index), index > 0, -1
 			if c.outcome.PrecedesCompletion = c.precedesCompletion; c.outcome.Kind != 0 {
 				return c.outcome, true
 			}
@@ -168,7 +174,7 @@ func (v *Viewer) removeViewer(cause departure) {
 
 func (v *Viewer) notifyReady() {
 	if !v.isReady {
-		v.isReady = true
+		v.isReady, v.readyTime = true, v.track.node.getTimelyTime()
 		callIfSet(v.config.OnReady)
 	}
 }
@@ -214,6 +220,9 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 		start = getEarlier(start, Position{Group: resumeGroup - 1})
 	case r.startTime >= v.startTime:
 		start = Position{}
+	}
+	if v.config.HasStart && len(v.history) > 0 && r.header.HasConsecutiveGroups && hasPublication(r.publications, v.history[0].lastPublication) {
+		start = getLater(start, v.config.Start) // The publisher continues its numbers in each log.
 	}
 	p := &v.initialProgress
 	if len(v.history) > 0 {

@@ -62,11 +62,6 @@ func (v *Viewer) SetAnnounced(publication media.Publication, shownID uint64, ses
 	})
 }
 
-// SetPreferences replaces those of the viewer's configuration. It does not wait.
-func (v *Viewer) SetPreferences(preferences media.Preferences) {
-	v.endpoint.loop.Post(func() { v.inner.SetPreferences(preferences) })
-}
-
 // GetBatches returns the channel of events. A batch is valid until RequestBatch, which must precede the next one.
 func (v *Viewer) GetBatches() <-chan []media.Event { return v.batches }
 

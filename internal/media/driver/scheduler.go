@@ -155,6 +155,15 @@ func (f *Flow) creditQueueWait(writeDuration time.Duration) {
 	}
 }
 
+// IsDelayedByLoop reports whether the flow has waited for its turns noticeably longer than for the network.
+func (f *Flow) IsDelayedByLoop() bool {
+	wait := f.earlierWait
+	if f.isQueued {
+		wait = f.getQueueWait()
+	}
+	return wait.duration >= holdTimeout
+}
+
 func (f *Flow) isStarved() bool {
 	wait := f.getQueueWait()
 	return f.isQueued && !f.isClosed && wait.duration >= maxQueueDuration && wait.cost >= minCompetingCost

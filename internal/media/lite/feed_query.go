@@ -145,13 +145,13 @@ func (f *feed) answerQuery(query media.Query) {
 	if query.Kind == media.QueryLocate && !isLocated {
 		f.session.sendToNode(media.Refusal{Query: query.ID, IsAbsent: true})
 	} else {
-		f.sendAnswer(query, info)
+		f.sendAnswer(query, media.Answer{Log: info})
 	}
 }
 
 // sendAnswer keeps the feed until the viewer's Request can have arrived. At the origin that includes an outage of its route.
-func (f *feed) sendAnswer(query media.Query, info media.LogInfo) {
-	f.session.sendToNode(media.Answer{Query: query.ID, Log: info})
+func (f *feed) sendAnswer(query media.Query, answer media.Answer) {
+	f.session.sendToNode(media.Answer{Query: query.ID, Log: answer.Log, StartGroup: answer.StartGroup})
 	if query.Kind != media.QueryCurrent {
 		return
 	}

@@ -153,7 +153,7 @@ func (u *upstream) handleTunnelLoss() {
 func (f *feed) forwardTunnelAnswer(t *tunnelState) {
 	switch reply := t.answer.(type) {
 	case media.Answer:
-		f.sendAnswer(t.query, reply.Log)
+		f.sendAnswer(t.query, reply)
 	case media.Refusal:
 		reply.Query = t.query.ID
 		f.session.sendToNode(reply)

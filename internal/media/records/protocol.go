@@ -67,7 +67,7 @@ type Protocol struct {
 func New(session *driver.Session, node *media.Node, config Config) *Protocol {
 	p := &Protocol{config: config, session: session, senders: map[media.SubscriptionID]*sender{}, scopes: map[string]*sharedScope{}}
 	p.neighbor = node.AddSession(media.SessionConfig{
-		OnReady: session.GetLoop().NewTask(p.sendMessages).Schedule, IsSearchable: config.IsPeer,
+		OnReady: session.GetLoop().NewTask(p.sendMessages).Schedule, IsSearchable: config.IsPeer, IsLinkCongested: p.isLinkCongested,
 	})
 	if config.IsPeer {
 		request := v1.Subscribe{ID: SubscribeID, Broadcast: Broadcast, Track: Track}

@@ -53,6 +53,11 @@ func (p *Protocol) updateSender(request media.Request) {
 	s.subscription = p.neighbor.AttachSubscription(s.id, s.flow.RequestTurn)
 }
 
+func (p *Protocol) isLinkCongested(id media.SubscriptionID) bool {
+	s := p.senders[id]
+	return s != nil && !s.flow.IsDelayedByLoop()
+}
+
 func (p *Protocol) closeStalledSession() {
 	p.session.Abort(transport.CodeReaderTooSlow, fmt.Sprintf("the client has not read a record stream for %v", driver.StallTimeout))
 }

@@ -49,7 +49,10 @@ func (w *world) connectProcesses(first, second *process, route path, isPeerLink 
 			e.ready = append(e.ready, id)
 			p.wakeProcess()
 		}
-		e.session = p.node.AddSession(media.SessionConfig{OnReady: p.wakeProcess, IsSearchable: isPeerLink, OnDeliveryReady: markReady})
+		e.session = p.node.AddSession(media.SessionConfig{
+			OnReady: p.wakeProcess, IsSearchable: isPeerLink, OnDeliveryReady: markReady,
+			IsLinkCongested: func(media.SubscriptionID) bool { return true },
+		})
 		c.ends[index], p.endpoints = e, append(p.endpoints, e)
 	}
 	c.ends[0].remote, c.ends[1].remote = c.ends[1], c.ends[0]

@@ -1,0 +1,116 @@
+package media
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// A late answer describes the track as it is then. The viewer is also due what was written while it waited, so it asks
+// which group was the newest when it began to wait, and whether the publisher has stopped another log since.
+
+// maxJoinDelay is the time within which an answer counts as the state at the viewer's call.
+const maxJoinDelay = RetryInterval
+
+// lateStart is a cursor's state for the question where it starts in a log that is older than the viewer.
+type lateStart struct {
+	replica    *replica // Nil unless the question has been asked.
+	isAnswered bool
+	group      uint64 // Answer.StartGroup.
+}
+
+// unansweredWait is a wait for a log that a refusal has ended, or that has preceded the first announcement.
+type unansweredWait struct {
+	publication Publication // The zero value stands for any.
+	dueTime     timing.Time // Infinity if there is none.
+}
+
+// takeDueTime returns since when the viewer has waited for a log of publication, which has just been announced.
+func (v *Viewer) takeDueTime(publication Publication) timing.Time {
+	wait, now := v.unansweredWait, v.track.node.now
+	if v.unansweredWait.dueTime = timing.Infinity; wait.publication == (Publication{}) || wait.publication == publication {
+		return min(wait.dueTime, now)
+	}
+	return now
+}
+
+// inheritDueTime makes the cursor due all that the earlier cursors of the publisher of r were.
+func (c *cursor) inheritDueTime(r *replica) {
+	for _, other := range c.viewer.cursors {
+		if other.state == cursorResolving && other.precedes(c) && c.answersFor(other, r) {
+			c.dueTime = min(c.dueTime, other.dueTime)
+		}
+	}
+	for _, p := range c.viewer.history {
+		if haveSamePublisher(p.header.ID, r.header.ID) || hasPublication(r.publications, p.lastPublication) {
+			c.dueTime = min(c.dueTime, p.waitStartTime)
+		}
+	}
+}
+
+// isAnswerLate is false for the viewers of adapters, whose subscribers are told their start, and for logs whose writer cannot be asked.
+func (c *cursor) isAnswerLate(r *replica) bool {
+	return c.viewer.config.OutlastsAnnouncement && !r.header.IsUnverified && !r.header.IsPartial && r.node.now-c.dueTime >= maxJoinDelay
+}
+
+// needsLateStart reports whether a group before the newest of r may be due.
+func (c *cursor) needsLateStart(r *replica) bool {
+	return c.isAnswerLate(r) && r.startTime < c.viewer.startTime && r.head.Group > r.header.FirstGroup && !c.viewer.hasExplicitStart()
+}
+
+// awaitsLateStart reports whether the cursor has yet to get the reply to makeStartQuery.
+func (c *cursor) awaitsLateStart() bool { return c.lateStart.replica != nil && !c.lateStart.isAnswered }
+
+func (c *cursor) makeStartQuery() Query {
+	r := c.lateStart.replica
+	offset := uint64(max(c.dueTime-r.startTime, 0) / time.Millisecond)
+	return Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID, ResumeGroup: offset + 1}
+}
+
+// asksForStart reports whether q is a result of makeStartQuery.
+func (q Query) asksForStart() bool { return q.Kind == QueryHead && q.ResumeGroup > 0 }
+
+// findStartGroup returns the Answer.StartGroup for question from the times at which the groups arrived here, or 0 if they do not show it.
+func (r *replica) findStartGroup(question Query) uint64 {
+	offset := time.Duration(min(question.ResumeGroup-1, uint64(maxAge/time.Millisecond))) * time.Millisecond
+	for _, b := range slices.Backward(r.blocks) {
+		if b.firstTime-r.startTime <= offset {
+			return min(b.start.Group+1, MaxNumber)
+		}
+	}
+	if r.writer == nil {
+		return 0
+	}
+	oldestGroup := r.head.Group + 1
+	if len(r.blocks) > 0 {
+		oldestGroup = r.blocks[0].start.Group
+	}
+	return min(max(oldestGroup, r.header.FirstGroup+1), MaxNumber) // The group before the oldest has been evicted, if there was one.
+}
+
+// applyLateStart moves the start of p, which is new. A node of version 0.4 on the route may have left it unknown.
+func (c *cursor) applyLateStart(p *progress) {
+	if c.lateStart.group == 0 {
+		p.hasUnknownStart = true
+		return
+	}
+	p.start = getEarlier(p.start, Position{Group: max(c.lateStart.group-1, p.header.FirstGroup)})
+	p.limit = p.start
+}
+
+// findPreviousLog inserts a cursor for the log before r if the viewer has not read that, although it may have ended during the wait.
+func (c *cursor) findPreviousLog(r *replica) {
+	v, previous := c.viewer, r.header.Previous
+	if previous == 0 || previous == c.question.Log || !c.isAnswerLate(r) || r.startTime <= c.dueTime || v.findProgress(previous) != nil {
+		return
+	}
+	earlier := v.insertCursor(slices.Index(v.cursors, c), c.announcementNumber, c.shownID, Query{Publication: c.publication})
+	earlier.question = Query{Kind: QueryHead, Publication: r.getLocation(), Log: previous}
+	earlier.startTime, earlier.dueTime, earlier.hasSuccessor = c.dueTime, c.dueTime, true
+	earlier.isMuted, earlier.mayInterrupt = c.isMuted, c.mayInterrupt
+	earlier.stopFollowing()
+}
+
+// seeksPreviousLog reports whether findPreviousLog has inserted the cursor.
+func (c *cursor) seeksPreviousLog() bool { return c.question.Kind == QueryHead }

@@ -1,0 +1,147 @@
+package media
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// goViewerConfig is that of the Go package with default options.
+var goViewerConfig = ViewerConfig{
+	OutlastsAnnouncement: true, ReplaysOpenGroups: true, KeepsOrderedLogs: true, Preferences: Preferences{MaxLatency: 5 * time.Second},
+}
+
+// addBlockedViewer returns a viewer at the edge whose link sends nothing.
+func (p *testPath) addBlockedViewer() *testViewer {
+	v := p.addViewer(p.edge, Publication{}, goViewerConfig)
+	v.link.isBlocked = true
+	v.SetAnnounced(p.publisher.publication)
+	return v
+}
+
+func TestLateAnswerStartsAtTheGroupThatWasNewestAtTheCall(t *testing.T) {
+	for name, test := range map[string]struct {
+		groupCount     int
+		expectedResult Result
+	}{"retained": {200, ResultComplete}, "expired": {400, ResultMissing}} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPath(t, ViewerConfig{})
+			p.publisher.writeGroups(5, 1)
+			p.advanceTime(testStep)
+			edge := p.addRelay()
+			link := edge.routeThrough(p.origin)
+			link.isBlocked = true
+			v := p.addViewer(edge, p.publisher.publication, goViewerConfig)
+			p.advanceTime(testStep)
+			p.publisher.writeGroups(test.groupCount, 1)
+			link.isBlocked = false
+			p.advanceTime(RetryInterval)
+			p.publisher.completeAndExit(p.origin)
+			p.advanceTime(RetryInterval)
+			require.Equal(t, []Result{test.expectedResult}, v.getReception().results)
+			if test.expectedResult == ResultComplete {
+				require.Equal(t, 2*(test.groupCount+1), v.getReception().objectCount)
+			}
+		})
+	}
+}
+
+func TestLateAnswerGivesAnUnknownResultIfNoNodeStatesTheStart(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(5, 1)
+	v := p.addBlockedViewer()
+	v.link.remote.editMessage = func(message Message) Message { // As from a relay of version 0.4.
+		if answer, isAnswer := message.(Answer); isAnswer && answer.Subscription == 0 {
+			answer.StartGroup = 0
+			return answer
+		}
+		return message
+	}
+	p.publisher.writeGroups(40, 1)
+	v.link.isBlocked = false
+	p.advanceTime(RetryInterval)
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(2, ResultUnknown), v.getReception())
+}
+
+func TestLateAnswerIsPrecededByTheLogsThatWereStoppedDuringTheWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		delayBeforeCall, delayAfterStop time.Duration
+		expected                        reception
+	}{
+		"retained":                {0, 0, makeReception(90, ResultComplete, ResultComplete, ResultComplete)},
+		"expired":                 {0, 2 * Retention, makeReception(10, ResultUnknown, ResultComplete)},
+		"stopped before the call": {time.Second, 2 * time.Second, makeReception(10, ResultComplete)},
+		"expired before the call": {2 * Retention, 2 * time.Second, makeReception(10, ResultComplete)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newIdlePath(t)
+			var v *testViewer
+			if test.delayBeforeCall == 0 {
+				v = p.addBlockedViewer()
+			}
+			for range 2 {
+				other := p.addEdgeViewer(ViewerConfig{})
+				p.publisher.writeGroups(20, 1)
+				other.Close()
+				p.publisher.End(EndStopped, 0)
+				p.advanceTime(testStep)
+			}
+			if p.advanceTime(test.delayBeforeCall); v == nil {
+				v = p.addBlockedViewer()
+			}
+			p.advanceTime(test.delayAfterStop)
+			p.addEdgeViewer(ViewerConfig{})
+			p.publisher.writeGroups(5, 1)
+			v.link.isBlocked = false
+			p.advanceTime(RetryInterval)
+			p.publisher.completeAndExit(p.origin)
+			require.Equal(t, test.expected, v.getReception())
+		})
+	}
+}
+
+func TestRefusalAfterTheEndOfTheNameGivesAResult(t *testing.T) {
+	for name, test := range map[string]struct {
+		code     transport.ErrorCode
+		duration time.Duration
+		expected reception
+	}{
+		"brief overload":   {transport.CodeOverloaded, 3 * time.Second, makeReception(20, ResultComplete)},
+		"lasting overload": {transport.CodeOverloaded, time.Minute, makeReception(0, ResultUnknown)},
+		"other error":      {transport.CodeUnauthorized, testStep, makeReception(0, ResultUnknown)},
+		"no such track":    {transport.CodeNotFound, testStep, makeReception(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newIdlePath(t)
+			v := p.addBlockedViewer()
+			p.addEdgeViewer(ViewerConfig{})
+			p.publisher.writeGroups(10, 1)
+			p.publisher.completeAndExit(p.origin)
+			v.SetAnnounced(Publication{})
+			v.link.remote.rejectCode, v.link.isBlocked = uint64(test.code), false
+			p.advanceTime(test.duration)
+			v.link.remote.rejectCode = 0
+			p.advanceTime(2 * RetryInterval)
+			require.Equal(t, test.expected, v.getReception())
+			require.True(t, v.IsIdle())
+		})
+	}
+}
+
+func TestStartGroupAppliesToTheLogAfterAStoppedOne(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(10, 1)
+	p.viewer.Close()
+	p.publisher.End(EndStopped, 0)
+	p.publisher.header.FirstGroup = 12
+	v := p.addEdgeViewer(ViewerConfig{Start: Position{Group: 25}, HasStart: true})
+	v.SetEnd(Position{Group: 31})
+	p.advanceTime(2 * RetryInterval)
+	p.publisher.writeGroups(30, 1)
+	require.Equal(t, 12, v.getReception().objectCount)
+	require.Equal(t, Position{Group: 25}, v.listEvents(EventObject)[0].Range.Start)
+}

@@ -1,0 +1,88 @@
+package media
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStallOfARelaySkipsNothing(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.viewer.link.remote.holdsRecords = true
+	p.publisher.writeGroups(160, 1)
+	p.viewer.link.remote.holdsRecords = false
+	p.advanceTime(RetryInterval)
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(320, ResultComplete), p.viewer.getReception())
+}
+
+func TestPauseOfAProcessSkipsNothing(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.viewer.link.remote.holdsRecords, p.viewer.link.remote.isCongested = true, true
+	p.publisher.writeGroups(10, 1)
+	p.now += 8 * time.Second
+	p.runUntilIdle()
+	p.viewer.link.remote.holdsRecords = false
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(20, ResultComplete), p.viewer.getReception())
+}
+
+// transferRecords passes recordCount records over a link that holds them.
+func (e *linkEnd) transferRecords(tb testing.TB, recordCount int) {
+	for ; recordCount > 0 && len(e.ready) > 0; recordCount-- {
+		delivery, isFound := e.TakeDelivery(e.ready[0])
+		if !isFound {
+			e.ready = e.ready[1:]
+			continue
+		}
+		require.NoError(tb, e.remote.HandleRecord(delivery.Subscription, delivery.Record))
+	}
+}
+
+func TestSlowViewerSkipsGroupsThatASmallCacheHasEvicted(t *testing.T) {
+	p := newIdlePath(t)
+	p.edge.config.MaxLogBytes = 100_000 // 2 s of the track.
+	v := p.addEdgeViewer(goViewerConfig)
+	link := v.link.remote
+	link.holdsRecords, link.isCongested = true, true
+	for range 600 {
+		p.publisher.writeGroups(1, 1000)
+		link.transferRecords(t, 2)
+	}
+	p.publisher.End(EndCompleted, 0)
+	link.holdsRecords = false
+	p.advanceTime(RetryInterval)
+	require.NotEmpty(t, v.listEvents(EventSkip))
+	require.Equal(t, []Result{ResultComplete}, v.getReception().results)
+}
+
+func TestSlowUplinkLosesNoneOfManySmallGroups(t *testing.T) {
+	const stepCount, groupsPerStep = 200, 20
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.link.holdsRecords = true
+	for range stepCount {
+		for groupIndex := range groupsPerStep {
+			require.NoError(t, p.publisher.AppendObject(&Object{}))
+			p.publisher.FinishGroup()
+			p.publisher.link.transferRecords(t, 2*(groupIndex%2))
+		}
+		p.advanceTime(testStep)
+	}
+	p.publisher.link.holdsRecords = false
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(stepCount*groupsPerStep, ResultComplete), p.viewer.getReception())
+}
+
+func TestSlowViewerOfAnOrderedTrackDelaysNoOther(t *testing.T) {
+	p := newIdlePath(t)
+	p.publisher.header.Properties.IsOrdered, p.edge.config.MaxLogBytes = true, 200_000
+	fast, slow := p.addEdgeViewer(goViewerConfig), p.addEdgeViewer(goViewerConfig)
+	slow.link.remote.holdsRecords, p.peerLink.remote.holdsRecords = true, true
+	for groupCount := 1; groupCount <= 300; groupCount++ {
+		p.publisher.writeGroups(1, 1000)
+		p.peerLink.remote.transferRecords(t, 5)
+		slow.link.remote.transferRecords(t, 1)
+		require.GreaterOrEqual(t, fast.getReception().objectCount, 2*(groupCount-3))
+	}
+}

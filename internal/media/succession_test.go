@@ -1,0 +1,123 @@
+package media
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startSuccessor announces a second publisher at the edge to the viewer.
+func (p *testPath) startSuccessor() *testSource {
+	successor := p.addPublisher(p.edge, 2)
+	p.viewer.SetAnnounced(successor.publication)
+	p.runUntilIdle()
+	return successor
+}
+
+func (v *testViewer) countNewObjects() (objectCount int) {
+	for _, event := range v.listEvents(EventObject) {
+		if !event.IsRepeated {
+			objectCount++
+		}
+	}
+	return objectCount
+}
+
+func TestSuccessorSkipsNothingOfItsWaitForAPredecessor(t *testing.T) {
+	config := goViewerConfig
+	config.Preferences.MaxLatency = time.Second
+	p := newTestPath(t, config)
+	p.peerLink.remote.holdsRecords = true
+	p.publisher.writeGroups(2, 1)
+	successor := p.startSuccessor()
+	successor.writeGroups(80, 1)
+	p.peerLink.remote.holdsRecords = false
+	successor.completeAndExit(p.edge)
+	require.Equal(t, makeReception(164, ResultComplete, ResultComplete), p.viewer.getReception())
+}
+
+func TestMutedLogSkipsNothingWhileItAwaitsItsEnd(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.peerLink.remote.holdsRecords = true
+	p.publisher.writeGroups(10, 1)
+	p.publisher.link.isBlocked = true
+	successor := p.startSuccessor()
+	successor.writeGroups(20, 1)
+	p.peerLink.remote.holdsRecords = false
+	successor.writeGroups(160, 1)
+	p.publisher.source.Close()
+	p.publisher.link.isBlocked = false
+	p.advanceTime(RetryInterval)
+	successor.completeAndExit(p.edge)
+	require.Empty(t, p.viewer.listEvents(EventSkip))
+	require.Equal(t, 2*190, p.viewer.countNewObjects())
+}
+
+func TestLateObjectsOfALivePublisherFollowATakeover(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.peerLink.isBlocked, p.peerLink.remote.isBlocked = true, true
+	p.publisher.writeGroups(3, 1)
+	successor := p.startSuccessor()
+	successor.writeGroups(40, 1)
+	p.peerLink.isBlocked, p.peerLink.remote.isBlocked = false, false
+	p.advanceTime(RetryInterval)
+	successor.completeAndExit(p.edge)
+	require.Equal(t, 2*43, p.viewer.countNewObjects())
+	require.Equal(t, []Result{ResultComplete, ResultComplete}, p.viewer.getReception().results)
+}
+
+func TestCrashedPublisherDelaysAShortSuccessorOnlyBriefly(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.link.closeLink(true)
+	successor := p.startSuccessor()
+	successor.writeObjects(1, 1)
+	successor.completeAndExit(p.edge)
+	p.advanceTime(UnansweredSuccessorDelay)
+	require.Equal(t, makeReception(1), p.viewer.getReception())
+}
+
+func TestFailureDoesNotWaitForTheResultOfACrashedPredecessor(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.link.closeLink(true)
+	successor := p.startSuccessor()
+	successor.writeGroups(20, 1)
+	successor.End(EndFailed, 9)
+	p.runUntilIdle()
+	require.Equal(t, makeReception(40, ResultComplete), p.viewer.getReception())
+	require.True(t, p.viewer.listEvents(EventResult)[0].OvertakesResults)
+}
+
+func TestFailbackRepeatsAnOpenGroupThatTheViewerNoLongerCaches(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.writeObjects(3, 1)
+	successor := p.startSuccessor()
+	successor.writeGroups(80, 1)
+	p.publisher.writeGroups(2, 1)
+	p.publisher.End(EndStopped, 0)
+	successor.writeGroups(int(Retention/testStep)-40, 1)
+	successor.source.Close()
+	p.runUntilIdle()
+	objectCount := p.viewer.getReception().objectCount
+	p.viewer.SetAnnounced(p.publisher.publication)
+	p.runUntilIdle()
+	var actual []uint64
+	for _, event := range p.viewer.listEvents(EventObject)[objectCount:] {
+		actual = append(actual, event.Range.Start.Index)
+	}
+	require.Equal(t, []uint64{0, 1, 2, 3, 4, 0, 1}, actual)
+}
+
+func TestPublicationWhosePublisherHasLeftNeedsNoFurtherAnswer(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.writeGroups(2, 1)
+	p.publisher.source.Close()
+	p.viewer.SetAnnounced(Publication{})
+	p.runUntilIdle()
+	p.peerLink.closeLink(true)
+	p.viewer.SetAnnounced(p.publisher.publication)
+	p.advanceTime(RetryInterval)
+	p.viewer.SetAnnounced(Publication{})
+	p.advanceTime(2 * SettleTimeout)
+	require.Equal(t, makeReception(4, ResultComplete), p.viewer.getReception())
+}

@@ -1,0 +1,34 @@
+# When a viewer may skip, and where it starts
+
+## Problem
+
+Testers and a review found six ways in which `Subscribe` returned nil without frames, with an idle handler. Three had one cause: the maximum
+latency counted time that was not the viewer's. Two had another: the start was whatever the answer said, however late that came.
+The media simulation exempted both kinds.
+
+## Skips
+
+| Option | Outcome |
+| --- | --- |
+| Stop the clock in each state that holds frames back: muted, behind a predecessor, undecided | Not built. Each further state would be another silent loss. |
+| Skip only if the consumer has been busy for the maximum latency without a break | Chosen. A consumer that finds nothing to take restarts the clock, whatever held the frames back. |
+| Let the client refuse a relay's skip after a silence | Not built. It would work with relays of 0.4, but a track that a higher priority starves is silent too, and would be requested again until it expires. |
+| Let the relay count only the time in which the link was the cause | Chosen. The scheduler already knew a flow's wait for turns, net of its wait for the network. |
+| Use the host's signal for a shortage of CPU time instead | Rejected. It is on for minutes on a shared host, where slow viewers would get errors instead of skips. |
+
+A paused process has no turn to measure, so the node also has a clock that omits each interval in which its work was overdue by 0.25 s.
+The review's reproduction of a stalled relay and the test of a slow link used the same switch of the fixture. The state machine cannot tell them apart, so the driver now does.
+
+## The start after a late answer
+
+| Option | Outcome |
+| --- | --- |
+| Report the difference as a skip | Rejected: the result would still be nil. |
+| Request all retained groups | Exact only within the retention, and each late join would pull 15 s of media through a mesh that is already late. |
+| Estimate the group from the log's mean rate | Wrong for bursty tracks, without a sign of it. |
+| Send the query's age | The time in a socket buffer or in retransmissions is not in it. |
+| Ask again, with the time of the call as an age of the log | Chosen. Each estimate of a log's start is late, so the error is towards earlier frames. |
+
+The second query needs no capability. It uses a field that version 0.4 ignores and forwards, and the reply uses one that 0.4 leaves at 0 and that only the asker gets.
+A node that gets 0 answers from the arrival times of its own cache if it can. Otherwise the result is unknown.
+Below 1 s the answer counts as timely, as it does for a relay of 0.3: without that limit each join would take two round trips.
