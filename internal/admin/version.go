@@ -3,7 +3,7 @@ package admin
 import "runtime/debug"
 
 // releaseVersion is the number of the first entry of CHANGELOG.md.
-const releaseVersion = "0.4.0"
+const releaseVersion = "0.5.0"
 
 // GetBuildVersion returns the release's number. A build from Git adds its commit, as in "0.4.0+0123456789ab", and ".dirty" for uncommitted changes.
 func GetBuildVersion() string {
