@@ -126,7 +126,7 @@ func (a *Authenticator) authenticateSource(source grantSource) (grant Grant, err
 
 func (p *Policy) checkSubject(subject string) error {
 	if _, isDenied := slices.BinarySearch(p.DeniedSubjects, subject); isDenied {
-		return fmt.Errorf("%w: client %q is listed in deny-client", ErrForbidden, subject)
+		return fmt.Errorf("%w: client %q is listed in deny-client", ErrUnauthenticated, subject)
 	}
 	return nil
 }

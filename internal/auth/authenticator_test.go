@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 var (
@@ -124,4 +127,19 @@ func TestRedactTokenRemovesATruncatedToken(t *testing.T) {
 	grant := Grant{source: &grantSource{token: "eyJhbGciOiJFUzI1NiJ9.eyJzdWIiOiJib2IifQ.c2lnbmF0dXJlLW9mLWJvYg"}}
 	assert.Equal(t, "cannot reach /?jwt=[token]", grant.RedactToken("cannot reach /?jwt="+grant.source.token[:45]))
 	assert.Equal(t, "done", grant.RedactToken("done"))
+}
+
+func TestDeniedSubjectIsUnauthenticated(t *testing.T) {
+	_, err := NewAuthenticator(Policy{Keys: testKeys, DeniedSubjects: []string{"mallory"}}, nil).AuthenticateURL("/", buildToken(`{"sub":"mallory","get":""}`))
+	require.ErrorIs(t, err, ErrUnauthenticated)
+}
+
+// `moq auth` 0.14 means one exact name, and later versions a prefix. Their tokens have the same bytes.
+func TestTokenForAnExactNameGrantsNothingUnderIt(t *testing.T) {
+	grant, err := NewAuthenticator(Policy{Keys: testKeys}, nil).AuthenticateURL("/", buildToken(`{"publish":["a"]}`))
+	require.NoError(t, err)
+	if grant.AllowsPut([]byte("a/b")) {
+		err = errors.New(`the token for "a" grants "a/b"`)
+	}
+	testsupport.ExpectFailure(t, err)
 }

@@ -40,12 +40,17 @@ func (f *Flags) AfterApply(parsed *kong.Context) error {
 			flag.Target.SetZero()
 		}
 	}
-	f.Overrides.DeniedClients = expandDeniedClients(f.Overrides.DeniedClients)
+	f.Overrides.DeniedClients = expandLists(f.Overrides.DeniedClients)
+	for key, values := range map[string]*[]string{"token-audience": &f.Overrides.TokenAudiences, "token-issuer": &f.Overrides.TokenIssuers} {
+		if f.overrideSources[key] != "--"+key { // Unlike a variable, a flag can be repeated.
+			*values = expandLists(*values)
+		}
+	}
 	return nil
 }
 
-// expandDeniedClients returns both readings of each value: one name, which may contain commas, and a list of names.
-func expandDeniedClients(values []string) []string {
+// expandLists returns both readings of each value: one name, which may contain commas, and a list of names.
+func expandLists(values []string) []string {
 	names := slices.Clone(values)
 	for item := range strings.FieldsFuncSeq(strings.Join(values, ","), func(character rune) bool { return character == ',' || character == '\n' }) {
 		if name := strings.TrimSpace(item); name != "" && !slices.Contains(names, name) {

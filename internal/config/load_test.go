@@ -61,6 +61,15 @@ max-broadcasts = 3_000_000
 	assert.Equal(t, expected, actual)
 }
 
+func TestVariablesListAudiencesAndIssuers(t *testing.T) {
+	t.Setenv("RELAYMESH_TOKEN_AUDIENCE", "first, second,")
+	t.Setenv("RELAYMESH_TOKEN_ISSUER", "ignored")
+	actual, err := loadFile(t, "name = 'fra-1'\ndev = true\ntoken-key = ['https://login.example/keys']", "--token-issuer", "a,b")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"first, second,", "first", "second"}, actual.TokenAudiences)
+	assert.Equal(t, []string{"a,b"}, actual.TokenIssuers)
+}
+
 func TestLoadIgnoresEmptyEnvironmentVariable(t *testing.T) {
 	t.Setenv("RELAYMESH_ANONYMOUS_PUT", "")
 	t.Setenv("RELAYMESH_NAME", "")

@@ -32,18 +32,17 @@ const (
 
 // Set has the sources of one version of a relay's settings. It is safe for concurrent use.
 type Set struct {
-	settings config.Settings
-	keys     config.KeyMaterial
-	sources  []*source
-	// inherited are those that an earlier Set has polled.
-	inherited  []*source
+	settings   config.Settings
+	keys       config.KeyMaterial
+	sources    []*source
 	client     *http.Client
 	keyLimiter *rate.Limiter
 	// reconnection closes the connections of client.
 	reconnection rate.Sometimes
 }
 
-// LoadSet polls the sources of settings once, except those that previous, which may be nil, has too. The Set is valid even with an error.
+// LoadSet polls the sources of settings once. One that previous, which may be nil, has too keeps its content at a failure, which is
+// no error, and is not waited for if it is already failing. The Set is valid even with an error.
 // A poll that ctx ends is no error: FollowSources repeats it.
 func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMaterial, previous *Set) (*Set, error) {
 	s := &Set{settings: settings, keys: keys, client: newClient(keys), keyLimiter: rate.NewLimiter(rate.Every(minKeyInterval), 1)}
@@ -52,13 +51,16 @@ func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMater
 	errs := make([]error, 1+len(settings.TokenKeys))
 	addSource := func(setting, location string) {
 		if found := previous.findSource(setting, location); found != nil {
-			s.sources, s.inherited = append(s.sources, found), append(s.inherited, found)
+			s.sources = append(s.sources, found)
+			if status, _ := found.getState(); status.Error == "" {
+				polls.Go(func() { s.pollSource(ctx, found) })
+			}
 			return
 		}
 		added, index := newSource(setting, location, settings.Dev), len(s.sources)
 		s.sources = append(s.sources, added)
 		polls.Go(func() {
-			if _, status := s.pollSource(ctx, added); status.Error != "" {
+			if status := s.pollSource(ctx, added); status.Error != "" {
 				errs[index] = fmt.Errorf("%s %s: %s", setting, status.Location, status.Error)
 			}
 		})
@@ -106,14 +108,12 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 	for _, followed := range s.sources {
 		go func() {
 			status, loaded := followed.getState()
-			if slices.Contains(s.inherited, followed) || status.Digest == "" && status.Error == "" {
+			if logPoll(logger, Status{}, status, loaded); status.Digest == "" || status.Error != "" {
 				followed.requestPoll()
-			} else {
-				logPoll(logger, Status{}, status, loaded)
 			}
 			for s.waitForPoll(ctx, followed, status) {
-				var previous Status
-				if previous, status = s.pollSource(ctx, followed); status.Digest != previous.Digest {
+				previous := status // A reload that has failed may have polled since, without applying the content.
+				if status = s.pollSource(ctx, followed); status.Digest != previous.Digest {
 					onChange()
 				}
 				_, loaded = followed.getState()
@@ -123,7 +123,7 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 	}
 }
 
-func (s *Set) pollSource(ctx context.Context, polled *source) (previous, current Status) {
+func (s *Set) pollSource(ctx context.Context, polled *source) Status {
 	s.reconnection.Do(s.client.CloseIdleConnections)
 	return polled.pollContent(ctx, s.client)
 }

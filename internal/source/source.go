@@ -82,8 +82,8 @@ func (s *source) getState() (Status, content) {
 	return s.status, s.content
 }
 
-// pollContent returns the status before and after the poll. One that ctx has cancelled changes nothing.
-func (s *source) pollContent(ctx context.Context, client *http.Client) (previous, current Status) {
+// pollContent returns the status after the poll. One that ctx has cancelled changes nothing.
+func (s *source) pollContent(ctx context.Context, client *http.Client) Status {
 	s.pollMutex.Lock()
 	defer s.pollMutex.Unlock()
 	previous, loaded := s.getState()
@@ -105,7 +105,7 @@ func (s *source) pollContent(ctx context.Context, client *http.Client) (previous
 		s.status.Digest, s.status.SuccessTime, s.status.Error = digest, time.Now().UTC(), ""
 		s.content, s.content.entityTag = loaded, entityTag
 	}
-	return previous, s.status
+	return s.status
 }
 
 func (s *source) parseContent(setting string, data []byte) (parsed content, err error) {

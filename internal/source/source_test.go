@@ -28,8 +28,7 @@ func startRawServer(t *testing.T, response *atomic.Value) string {
 }
 
 func (s *Set) pollFirstSource(t *testing.T) Status {
-	_, status := s.pollSource(t.Context(), s.sources[0])
-	return status
+	return s.pollSource(t.Context(), s.sources[0])
 }
 
 func TestTruncatedResponseLiftsNoBlock(t *testing.T) {
@@ -81,4 +80,19 @@ func TestPollsReplaceAnOldConnection(t *testing.T) {
 	sources.reconnection.Interval = time.Nanosecond
 	require.Empty(t, sources.pollFirstSource(t).Error)
 	assert.NotEqual(t, <-clientAddresses, <-clientAddresses)
+}
+
+// A reload can move a key or a block from the relay's own settings into a source.
+func TestReloadReadsAKnownSourceBeforeItApplies(t *testing.T) {
+	var response atomic.Value
+	response.Store("\r\n" + `{"version": 1}`)
+	settings := config.Settings{Source: startRawServer(t, &response)}
+	sources, err := LoadSet(t.Context(), settings, config.KeyMaterial{}, nil)
+	require.NoError(t, err)
+	for _, content := range []string{`{"version": 1, "block": ["a"]}`, "invalid"} {
+		response.Store("\r\n" + content)
+		sources, err = LoadSet(t.Context(), settings, config.KeyMaterial{}, sources)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"a"}, sources.BuildState().Settings.BlockedNames)
+	}
 }
