@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -83,7 +84,8 @@ func requestJSON[T any](ctx context.Context, method, address, path string) (T, e
 		return value, err
 	}
 	defer response.Body.Close()
-	if err := json.NewDecoder(response.Body).Decode(&value); err != nil {
+	content, err := io.ReadAll(response.Body) // To its end, which keeps the connection.
+	if err = cmp.Or(err, json.Unmarshal(content, &value)); err != nil {
 		return value, fmt.Errorf("%s %s: decode response: %w", method, response.Request.URL.Redacted(), err)
 	}
 	return value, nil

@@ -33,6 +33,7 @@ type connector struct {
 
 func newConnector(token string) *connector {
 	httpTransport := httpclient.NewTransport()
+	httpTransport.MaxIdleConns = 0 // No limit. A new connection to a name of several relays can reach another one.
 	return &connector{client: &http.Client{Transport: httpTransport}, tlsConfig: httpTransport.TLSClientConfig, scheme: "http", token: token}
 }
 

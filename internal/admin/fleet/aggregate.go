@@ -42,13 +42,16 @@ func collectResponses[Response any](ctx context.Context, aggregator Aggregator, 
 		}
 	}
 	isDuplicate := func(index int) bool {
-		return aggregator.Relays[index].Status != nil && firstIndexes[aggregator.Relays[index].Status.Name] != index
+		relay := aggregator.Relays[index]
+		return relay.Status != nil && firstIndexes[relay.Status.Name] != index && !relay.isOtherProcess(aggregator.Relays[firstIndexes[relay.Status.Name]])
 	}
 	runConcurrently(len(aggregator.Relays), func(index int) {
 		if errs[index] == nil && !isDuplicate(index) {
 			ctx, cancel := context.WithTimeout(ctx, aggregator.Timeout)
 			defer cancel()
-			responses[index], errs[index] = queryRelay(ctx, admin.Client{Address: aggregator.Relays[index].Address})
+			if responses[index], errs[index] = queryRelay(ctx, admin.Client{Address: aggregator.Relays[index].Address}); errs[index] == nil {
+				errs[index] = aggregator.Relays[index].checkName(ctx)
+			}
 		}
 	})
 	coverage := Coverage{Failures: []Failure{}}

@@ -153,8 +153,8 @@ func collectWarnings(relays []Relay, stoppedNames []string) []string {
 			continue
 		}
 		name := relay.Status.Name
-		if address := relaysByName[name].Address; address != relay.Address {
-			warnings = append(warnings, fmt.Sprintf("%s and %s both report the name %s", relay.Address, address, name))
+		if other := relaysByName[name]; relay.isOtherProcess(other) {
+			warnings = append(warnings, fmt.Sprintf("%s and %s both report the name %s", relay.Address, other.Address, name))
 		}
 		if relay.Status.GetState() != admin.StateReady && !slices.Contains(stoppedNames, name) {
 			warnings = append(warnings, fmt.Sprintf("%s is %s", name, relay.Status.GetState()))

@@ -59,17 +59,16 @@ func (c *Crawler) QueryRelays(ctx context.Context, addresses []string) []Relay {
 // CrawlRelays returns the answer of each known address, and of the derived address of each peer for which none of them answers.
 func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 	relays := c.QueryRelays(ctx, c.addresses)
-	hasAnswered, isQueried, peerNames := map[string]bool{}, map[string]bool{}, map[string]string{}
+	answers, isQueried, peerNames := IndexByName(relays), map[string]bool{}, map[string]string{}
 	for _, relay := range relays {
-		if isQueried[relay.Address] = true; relay.Status != nil {
-			hasAnswered[relay.Status.Name] = true
-		}
+		isQueried[relay.Address] = true
 	}
 	for expandedCount := 0; expandedCount < len(relays); {
 		var addresses []string
 		for _, relay := range relays[expandedCount:] {
 			for _, peer := range relay.Peers {
-				if hasAnswered[peer.Name] {
+				// A link that the answer with its name lacks can lead to a second process of that name.
+				if answer, hasAnswered := answers[peer.Name]; hasAnswered && (!peer.HasSession() || answer.hasSessionWith(relay.Status.Name)) {
 					continue
 				}
 				address := c.deriveAddress(peer)
@@ -81,9 +80,11 @@ func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 		expandedCount = len(relays)
 		for _, relay := range c.QueryRelays(ctx, addresses) {
 			if relay.Status == nil {
-				relays = append(relays, relay)
-			} else if !hasAnswered[relay.Status.Name] { // Two peers may know one relay by different addresses.
-				hasAnswered[relay.Status.Name] = true
+				if answers[peerNames[relay.Address]].Status == nil {
+					relays = append(relays, relay)
+				}
+			} else if first, hasAnswered := answers[relay.Status.Name]; !hasAnswered || relay.isOtherProcess(first) { // Two peers may know one relay by different addresses.
+				answers[relay.Status.Name] = relay
 				relays, c.addresses = append(relays, relay), append(c.addresses, relay.Address)
 			}
 		}

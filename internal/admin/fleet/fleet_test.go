@@ -106,7 +106,7 @@ func TestIncompleteInformationIsNeverSafe(t *testing.T) {
 			return relays
 		},
 		"c:4445 and d:4445 both report the name c": func(relays []fleet.Relay) []fleet.Relay {
-			return append(relays, fleet.Relay{Address: "d:4445", Status: relays[2].Status, Peers: relays[2].Peers})
+			return append(relays, fleet.Relay{Address: "d:4445", Status: &admin.Status{Name: "c", Ready: true, Uptime: time.Second}, Peers: relays[2].Peers})
 		},
 	} {
 		report := analyzeMesh(t, modifyRelays(buildRelays("a-b b-c c-a")), "a")
@@ -133,7 +133,7 @@ func TestQueryRelaysReportsEachFailure(t *testing.T) {
 	failingAddress := (&admintest.Source{Err: errors.New("stopped")}).StartServer(t)
 	relays := fleet.QueryRelays(t.Context(), []string{address, failingAddress, address}, time.Minute)
 	require.Len(t, relays, 2)
-	assert.Equal(t, fleet.Relay{Address: address, Status: &source.Status, Peers: source.Peers}, relays[0])
+	assert.EqualExportedValues(t, fleet.Relay{Address: address, Status: &source.Status, Peers: source.Peers}, relays[0])
 	assert.Contains(t, relays[1].Error, "HTTP 503")
 	assert.Equal(t, map[admin.RelayID]string{11: "fra-1", 12: "ams-1", 13: "sin-1"}, fleet.CollectNames(relays))
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,6 +28,8 @@ type Relay struct {
 	IsRefused bool          `json:"-"`
 	Status    *admin.Status `json:"status,omitempty"`
 	Peers     []admin.Peer  `json:"peers,omitempty"`
+	// Status is of an instant between these.
+	startTime, endTime time.Time
 }
 
 // CheckAPIVersion returns an error unless the relay has answered, and serves events, audiences and histories.
@@ -38,6 +41,29 @@ func (r Relay) CheckAPIVersion() error {
 		return fmt.Errorf("relay %s runs the build %s, which like version 0.3 has no events, audiences or histories; upgrade it", r.Status.Name, r.Status.Version)
 	}
 	return nil
+}
+
+// hasSessionWith reports whether the relay has a link to the peer name.
+func (r Relay) hasSessionWith(name string) bool {
+	return slices.ContainsFunc(r.Peers, func(peer admin.Peer) bool { return peer.Name == name && peer.HasSession() })
+}
+
+// isOtherProcess reports whether two answers with one name are of two processes. One process has one start time, and a peer has one link for each name.
+func (r Relay) isOtherProcess(other Relay) bool {
+	if (r.Status.Uptime - other.Status.Uptime).Abs() > max(r.endTime.Sub(other.startTime), other.endTime.Sub(r.startTime)) {
+		return true
+	}
+	isShared := func(peer admin.Peer) bool { return peer.HasSession() && other.hasSessionWith(peer.Name) }
+	return slices.ContainsFunc(slices.Concat(r.Peers, other.Peers), admin.Peer.HasSession) && !slices.ContainsFunc(r.Peers, isShared)
+}
+
+// checkName returns an error if Address no longer leads to the relay that has answered.
+func (r Relay) checkName(ctx context.Context) error {
+	status, err := admin.Client{Address: r.Address}.GetStatus(ctx)
+	if err == nil && status.Name != r.Status.Name {
+		err = fmt.Errorf("its address has led to the relay %s too, expected the address of one relay", status.Name)
+	}
+	return err
 }
 
 // ReadList returns the entries of a file with one entry per line. It ignores
@@ -90,7 +116,7 @@ func runConcurrently(count int, query func(index int)) {
 func queryRelay(ctx context.Context, address string, timeout time.Duration) Relay {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	client := admin.Client{Address: address}
+	client, startTime := admin.Client{Address: address}, time.Now()
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return Relay{Address: address, Error: err.Error(), IsRefused: errors.Is(err, syscall.ECONNREFUSED)}
@@ -99,7 +125,7 @@ func queryRelay(ctx context.Context, address string, timeout time.Duration) Rela
 	if err != nil {
 		return Relay{Address: address, Error: err.Error()}
 	}
-	return Relay{Address: address, Status: &status, Peers: peers}
+	return Relay{Address: address, Status: &status, Peers: peers, startTime: startTime, endTime: time.Now()}
 }
 
 // CollectNames returns the names of the relays and of their peers, by relay ID.
