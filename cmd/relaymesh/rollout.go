@@ -103,8 +103,12 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	options := c.buildOptions()
+	if len(c.Seed) == 0 { // The peers of a file's relays count for the batches, but are not replaced.
+		options.OnlyAddresses = seeds
+	}
 	err = execute(&rollout.Rollout{
-		Options: c.buildOptions(), Fleet: crawler, State: state, SaveState: directory.SaveState, Output: os.Stdout,
+		Options: options, Fleet: crawler, State: state, SaveState: directory.SaveState, Output: os.Stdout,
 		Operator: rollout.Commands{Directory: directory, DeployCommand: c.Command, HealthProgram: c.HealthCommand, Timeout: c.DeployTimeout},
 	}, ctx)
 	if errors.Is(err, rollout.ErrIncomplete) {

@@ -41,7 +41,7 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 			relay.Process = current
 		}
 		r.State.Records[name] = &record{Phase: phaseDeploying, Original: relay.Original, Process: relay.Process, NeighborAddresses: relay.NeighborAddresses, DeployTime: startTime}
-		delete(r.wasReady, name)
+		delete(r.readyProcesses, name)
 	}
 	r.State.IsFinished = false
 	if err := r.runDeployments(ctx, batch); err != nil {
@@ -63,7 +63,7 @@ func (r *Rollout) runDeployments(ctx context.Context, batch []string) error {
 	results, runs := make(chan result, len(batch)), map[string]func() error{}
 	for _, name := range batch {
 		relay := r.State.Records[name]
-		processID, run, err := r.Operator.StartDeployment(name, cmp.Or(r.getExpectedBuild(relay).Protocol, relay.Original.Protocol))
+		processID, run, err := r.Operator.StartDeployment(name, cmp.Or(r.getExpectedBuild(relay).Protocol, relay.Process.Protocol))
 		if relay.DeployProcessID = processID; err != nil {
 			results <- result{name, err}
 		} else {
@@ -108,7 +108,7 @@ func (r *Rollout) verifyBatch(ctx context.Context) error {
 			problem := r.mesh.findReplacementProblem(name, relay.Process, r.getExpectedBuild(relay))
 			if problem == "" {
 				if successor := r.mesh.observeRelay(name); r.isDeploymentProven(relay, successor.Build) {
-					*relay = record{Phase: phaseReplaced, Original: relay.Original, Process: successor}
+					*relay = record{Phase: phaseReplaced, Original: relay.Original, Process: successor, NeighborAddresses: relay.NeighborAddresses}
 				} else {
 					relay.Phase = phasePending
 				}

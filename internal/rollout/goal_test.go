@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -57,5 +58,52 @@ func TestRollbackLeavesACordonedRelayOut(t *testing.T) {
 		m.relays["e00.00"].isCordoned = true
 		require.ErrorIs(t, m.newRollout("old").ReplaceRelays(t.Context()), ErrIncomplete)
 		require.NotContains(t, slices.Concat(m.batches...), "e00.00")
+	})
+}
+
+func TestUpgradeAfterOneInStagesKeepsTheProtocolAndIsRolledBack(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		for _, pattern := range []string{"e*", "g*"} {
+			stage := m.newRollout("new")
+			stage.Options.OnlyPatterns, stage.Options.Expected.Protocol = []string{pattern}, "v2"
+			require.NoError(t, stage.ReplaceRelays(t.Context()))
+		}
+		require.NoError(t, m.newRollout("next").ReplaceRelays(t.Context()))
+		require.Contains(t, m.output.String(), "20 with next v2")
+		rollback := m.newRollout("new")
+		rollback.Options.IsRollback = true
+		require.NoError(t, rollback.ReplaceRelays(t.Context()))
+		require.Contains(t, m.output.String(), "20 with new v2")
+	})
+}
+
+func TestExpectedVersionSparesTheRelaysOfATrial(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		trial := m.newRollout("new")
+		trial.Options.OnlyAddresses = []string{"g00"}
+		require.NoError(t, trial.ReplaceRelays(t.Context()))
+		require.Equal(t, []string{"g00"}, m.listNames("new"))
+		upgrade := m.newRollout("new")
+		upgrade.Options.Expected.Version = "new"
+		require.NoError(t, upgrade.ReplaceRelays(t.Context()))
+		require.Len(t, slices.Concat(m.batches...), 19)
+		require.NoError(t, m.newRollout("old").ReplaceRelays(t.Context()))
+		require.Empty(t, m.listNames("new"))
+	})
+}
+
+func TestRollbackRestoresASuccessorThatHasCrashed(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.handleBatch = func([]string) error {
+			if m.relays["e00.00"].defect = "does not start"; m.deployVersion == "new" {
+				return errors.New("alerts are firing")
+			}
+			return nil
+		}
+		require.Error(t, m.newRollout("new").ReplaceRelays(t.Context()))
+		rollback := m.newRollout("old")
+		require.Equal(t, []string{"e00.00", "g00", "g01"}, rollback.State.ExtendSeeds([]string{"e00.00"}))
+		require.NoError(t, rollback.ReplaceRelays(t.Context()))
+		require.Empty(t, m.listNames("new"))
 	})
 }

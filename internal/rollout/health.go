@@ -151,6 +151,14 @@ func (s snapshot) hasClosedPort(address string) bool {
 	return slices.ContainsFunc(s.answers, func(answer fleet.Relay) bool { return answer.Address == address && answer.IsRefused })
 }
 
+// findEarlyProblem returns what has gone wrong with a relay that awaits its replacement, or "". A supervisor restarts a crashed one between two snapshots.
+func (s snapshot) findEarlyProblem(name string, ready *observation) string {
+	if relay := s.relays[name]; isReady(relay) && !ready.isSameProcess(relay.Status, s.startTime) {
+		return "has restarted"
+	}
+	return describeState(s.relays[name])
+}
+
 // findRegression returns what has gone wrong with the replaced relay since verified, or "".
 func (s snapshot) findRegression(name string, verified *observation) string {
 	relay := s.relays[name]

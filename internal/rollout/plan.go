@@ -4,7 +4,6 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -210,9 +209,4 @@ func (p *planner) selectBatch(pendingNames []string, limits Limits, isRollback b
 		}
 	}
 	return batch
-}
-
-// listUnhealthy returns those of names that are not ready, sorted.
-func (p *planner) listUnhealthy(names map[string]bool) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(name string) bool { return isReady(p.relays[name]) })
 }

@@ -2,6 +2,8 @@ package rollout
 
 import (
 	"context"
+	"encoding/json"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -93,4 +95,16 @@ func TestSpareLinkOfADNSNameIsNotExpectedAfterARestart(t *testing.T) {
 		m.relays["g00"].spareName = "g02"
 		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()), m.output.String())
 	})
+}
+
+// Version 0.4.0 wrote the file, and was killed while it deployed its canary.
+func TestStateOfAnEarlierReleaseOpensWhole(t *testing.T) {
+	state, err := Directory("testdata/0.4.0").LoadState()
+	require.NoError(t, err)
+	expected, err := os.ReadFile("testdata/0.4.0/" + stateFileName)
+	require.NoError(t, err)
+	actual, err := json.Marshal(state)
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), string(actual))
+	require.True(t, state.adoptGoal(Goal{Command: []string{"./deploy", "./relaymesh-new"}}))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type Options struct {
 	DeployTimeout, ReadyTimeout time.Duration
 	// OnlyPatterns and SkipPatterns select relays by name, with the syntax of path.Match.
 	OnlyPatterns, SkipPatterns []string
+	// OnlyAddresses, unless it is empty, selects relays by admin address.
+	OnlyAddresses []string
 	// AllowsDisruption replaces the relays that have an obstacle too, last and one at a time.
 	AllowsDisruption bool
 }
@@ -64,8 +67,10 @@ type Rollout struct {
 	display   display
 	isResumed bool
 	mesh      snapshot
-	// hasAnswered and wasReady hold the relays that did so in any snapshot. wasReady loses a relay at its deployment.
-	hasAnswered, wasReady map[string]bool
+	// hasAnswered holds the relays that did so in any snapshot.
+	hasAnswered map[string]bool
+	// readyProcesses holds the first ready process of each relay, until its deployment.
+	readyProcesses map[string]*observation
 	// hasFailed holds the failures of this run. A later run tries those relays again.
 	hasFailed map[string]bool
 }
@@ -73,7 +78,7 @@ type Rollout struct {
 // discoverFleet takes the first snapshot.
 func (r *Rollout) discoverFleet(ctx context.Context) error {
 	r.display = newDisplay(r.Output)
-	r.hasAnswered, r.wasReady, r.hasFailed = map[string]bool{}, map[string]bool{}, map[string]bool{}
+	r.hasAnswered, r.readyProcesses, r.hasFailed = map[string]bool{}, map[string]*observation{}, map[string]bool{}
 	if relays := r.refreshSnapshot(ctx); len(r.mesh.relays) == 0 {
 		return fmt.Errorf("no relay answers at the seed %s: %s", relays[0].Address, relays[0].Error)
 	}
@@ -96,8 +101,8 @@ func (r *Rollout) refreshSnapshot(ctx context.Context) []fleet.Relay {
 	r.mesh = newSnapshot(relays, startTime, time.Now())
 	r.recordNames()
 	for name, relay := range r.mesh.relays {
-		if r.hasAnswered[name] = true; isReady(relay) && r.State.Records[name] == nil {
-			r.wasReady[name] = true
+		if r.hasAnswered[name] = true; isReady(relay) && r.State.Records[name] == nil && r.readyProcesses[name] == nil {
+			r.readyProcesses[name] = r.mesh.observeRelay(name)
 		}
 	}
 	return relays
@@ -140,7 +145,9 @@ func (r *Rollout) ReplaceRelays(ctx context.Context) error {
 	if err == nil && len(remaining.obstacles)+len(r.findUnconfirmed()) > 0 {
 		err = ErrIncomplete
 	}
-	r.State.IsFinished = err == nil && len(r.Options.OnlyPatterns) == 0
+	r.State.IsFinished = err == nil && !slices.ContainsFunc(r.listKnownNames(), func(name string) bool {
+		return !matchesAny(r.Options.SkipPatterns, name) && r.needsReplacement(name)
+	})
 	return errors.Join(err, r.SaveState(r.State))
 }
 
@@ -225,9 +232,9 @@ func (r *Rollout) checkFleet(ctx context.Context, batch []string) error {
 	limit := max(1, len(r.hasAnswered)*r.Options.MaxUnhealthyPercent/100)
 	problem, err := r.waitForMesh(ctx, time.Now().Add(r.Options.ReadyTimeout), func() string {
 		problems := r.findRegressions()
-		for _, name := range r.mesh.listUnhealthy(r.wasReady) {
-			problems[name] = describeState(r.mesh.relays[name])
-		}
+		maps.Copy(problems, collectProblems(slices.Collect(maps.Keys(r.readyProcesses)), func(name string) string {
+			return r.mesh.findEarlyProblem(name, r.readyProcesses[name])
+		}))
 		if len(problems) <= limit {
 			return ""
 		}

@@ -138,6 +138,10 @@ func TestBadHealthStopsTheRolloutButNotItsRollback(t *testing.T) {
 			m.relays["e00.00"].defect, m.relays["e00.01"].defect = "does not start", "is not ready"
 			return nil
 		},
+		"e01.06: has restarted; e01.07: has restarted": func(m *modelFleet) error {
+			m.relays["e01.06"].startTime, m.relays["e01.07"].startTime = time.Now().Add(-synchronizeDelay), time.Now().Add(-synchronizeDelay)
+			return nil
+		},
 		"e01.06: does not answer; e01.07: does not answer": func(m *modelFleet) error {
 			m.relays["e01.06"].isDead, m.relays["e01.07"].isDead = true, true
 			return nil

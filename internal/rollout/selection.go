@@ -63,22 +63,30 @@ func (r *Rollout) listKnownNames() []string {
 }
 
 func (r *Rollout) isSelected(name string) bool {
-	return !matchesAny(r.Options.SkipPatterns, name) && (len(r.Options.OnlyPatterns) == 0 || matchesAny(r.Options.OnlyPatterns, name))
+	isAddress := func(address string) bool {
+		return cmp.Or(r.State.NamesByAddress[address], admin.RedactAddress(address)) == name
+	}
+	return !matchesAny(r.Options.SkipPatterns, name) && (len(r.Options.OnlyPatterns) == 0 || matchesAny(r.Options.OnlyPatterns, name)) &&
+		(len(r.Options.OnlyAddresses) == 0 || slices.ContainsFunc(r.Options.OnlyAddresses, isAddress) || r.State.IsLimitedToRecords)
 }
 
 // listRemaining returns the selected relays that do not run the expected build yet.
 func (r *Rollout) listRemaining() []string {
-	return slices.DeleteFunc(r.listKnownNames(), func(name string) bool {
-		if !r.isSelected(name) {
-			return true
-		}
-		if relay := r.State.Records[name]; relay != nil {
-			return relay.Phase == phaseReplaced
-		}
-		// The protocol alone does not identify a build.
-		status, expected := r.mesh.relays[name].Status, r.Options.Expected
-		return r.State.IsLimitedToRecords || status != nil && expected.Version != "" && expected.findMismatch(getBuild(status)) == ""
-	})
+	return slices.DeleteFunc(r.listKnownNames(), func(name string) bool { return !r.needsReplacement(name) || !r.isSelected(name) })
+}
+
+func (r *Rollout) needsReplacement(name string) bool {
+	status, expected := r.mesh.relays[name].Status, r.Options.Expected
+	switch relay := r.State.Records[name]; {
+	case relay == nil && r.State.IsLimitedToRecords:
+		return false
+	case relay != nil && (relay.Phase != phasePending || relay.Failure != ""):
+		return relay.Phase != phaseReplaced
+	case relay != nil:
+		expected.Protocol = r.getExpectedBuild(relay).Protocol
+	}
+	// The protocol alone does not identify a build.
+	return status == nil || expected.Version == "" || expected.findMismatch(getBuild(status)) != ""
 }
 
 // selectNextBatch returns the relays to replace next, or none.
@@ -96,10 +104,10 @@ func (r *Rollout) selectNextBatch() []string {
 		case r.hasFailed[name], isCordoned(relay):
 		case isReady(relay), deployed != nil && relay.Status != nil:
 			candidates = append(candidates, name)
-		case deployed == nil || deployed.Failure == "" || !r.mesh.isOutOfMesh(name, deployed.Process):
+		case deployed == nil || deployed.Failure == "" && !r.Options.IsRollback || !r.mesh.isOutOfMesh(name, deployed.Process):
 		case r.mesh.hasClosedPort(deployed.Process.Address):
 			stopped = append(stopped, name)
-		default:
+		case deployed.Failure != "": // Otherwise its host may have died, and its deployment would stop the rollback.
 			unreachable = append(unreachable, name)
 		}
 	}

@@ -45,7 +45,7 @@ type record struct {
 	DeployProcessID int       `json:"deploy_process_id,omitempty"`
 	// HasCommandSucceeded is set in phaseDeploying once the deploy command has exited with 0.
 	HasCommandSucceeded bool `json:"command_succeeded,omitempty"`
-	// Failure is set if the latest deployment may have left the relay down. Any other relay that is down is not deployed.
+	// Failure is set if the latest deployment may have left the relay down. An upgrade deploys no other relay that is down.
 	Failure string `json:"failure,omitempty"`
 }
 
