@@ -68,6 +68,8 @@ const (
 	WrongChain Kind = "wrong_chain"
 	// WrongFrames: a subscriber received frames that no publisher of its broadcast wrote.
 	WrongFrames Kind = "wrong_frames"
+	// WrongResult: Subscribe reported a complete delivery despite a lost frame, or returned nil although no publisher of the lab completes a track.
+	WrongResult Kind = "wrong_result"
 	// StoppedFrames: a subscriber stalled, as defined at Totals.StalledSubscriptions, and received no frame afterwards.
 	StoppedFrames Kind = "stopped_frames"
 	// Missing: not shown for more than StartLimit while a publisher was live and reachable.
@@ -86,6 +88,22 @@ const (
 	UnmatchedEnd Kind = "unmatched_end"
 	// UnmetExpectation: a limit of trace.Expectations was exceeded.
 	UnmetExpectation Kind = "unmet_expectation"
+)
+
+// Excuse names a reason for which the checker accepts what would otherwise be a violation.
+type Excuse string
+
+// Excuses. One of Options.IsExcused has the text of its violation's Kind.
+const (
+	// LateStartInRecovery and StoppedFramesInRecovery: the absence ended within max_recovery_ms.
+	LateStartInRecovery     Excuse = "late_start_in_recovery"
+	StoppedFramesInRecovery Excuse = "stopped_frames_in_recovery"
+	// StartInFlight: see Totals.InFlightStarts.
+	StartInFlight Excuse = "start_in_flight"
+	// EndOfSlowMove: the end followed a move that exceeded moveLimit, or lacked a working path.
+	EndOfSlowMove Excuse = "end_of_slow_move"
+	// EndOfMoveWithOldBuild: the end followed a move while a relay ran the old build, which may be version 0.3.
+	EndOfMoveWithOldBuild Excuse = "end_of_move_with_old_build"
 )
 
 // Violation is one broken rule. Relay and Name are empty where they do not apply.
@@ -114,6 +132,8 @@ type Result struct {
 	// ViolationCounts counts all violations; Violations lists the earliest few of each kind, by time.
 	ViolationCounts map[Kind]int `json:"violation_counts,omitempty"`
 	Violations      []Violation  `json:"violations,omitempty"`
+	// ExcusedCounts does not affect the verdict.
+	ExcusedCounts map[Excuse]int `json:"excused_counts,omitempty"`
 	Totals
 	// MaxLateness is the longest time by which an event missed its schedule.
 	MaxLateness time.Duration `json:"max_lateness_ns"`
@@ -148,11 +168,16 @@ type Totals struct {
 func (r *Result) HasPassed() bool { return len(r.ViolationCounts) == 0 }
 
 // ListViolationCounts returns one text per kind, such as "3 stale", in order of kind.
-func (r *Result) ListViolationCounts() (counts []string) {
-	for _, kind := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
-		counts = append(counts, fmt.Sprint(r.ViolationCounts[kind], " ", kind))
+func (r *Result) ListViolationCounts() []string { return listCounts(r.ViolationCounts) }
+
+// ListExcusedCounts is ListViolationCounts for ExcusedCounts.
+func (r *Result) ListExcusedCounts() []string { return listCounts(r.ExcusedCounts) }
+
+func listCounts[Key ~string](counts map[Key]int) (texts []string) {
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		texts = append(texts, fmt.Sprintf("%d %s", counts[key], key))
 	}
-	return counts
+	return texts
 }
 
 // Err returns nil if the run passed, and otherwise an error that describes the first violation.
@@ -233,6 +258,13 @@ func (r *Result) countViolations(kind Kind, count int) {
 	r.ViolationCounts[kind] += count
 }
 
+func (r *Result) countExcused(excuse Excuse, count int) {
+	if r.ExcusedCounts == nil {
+		r.ExcusedCounts = map[Excuse]int{}
+	}
+	r.ExcusedCounts[excuse] += count
+}
+
 // insertExample keeps Violations sorted and bounded per kind. It returns nil if violation is not kept.
 func (r *Result) insertExample(violation Violation) *Violation {
 	position, _ := slices.BinarySearchFunc(r.Violations, violation, func(a, b Violation) int {
@@ -257,6 +289,9 @@ func (r *Result) insertExample(violation Violation) *Violation {
 func (r *Result) mergeResult(other *Result) {
 	for kind, count := range other.ViolationCounts {
 		r.countViolations(kind, count)
+	}
+	for excuse, count := range other.ExcusedCounts {
+		r.countExcused(excuse, count)
 	}
 	for _, violation := range other.Violations {
 		r.insertExample(violation)

@@ -55,7 +55,7 @@ func (c *relayChecker) extendDeadline(deadline time.Duration) time.Duration {
 	if validUntil, _, _ := c.findLastValidity(deadline); validUntil+StaleLimit > deadline {
 		return validUntil + StaleLimit
 	}
-	return max(c.findFreshestEvidence(c.broadcast, deadline, passable)+StaleLimit, c.extendPastPause(deadline))
+	return max(c.findFreshestEvidence(c.broadcast, deadline, passable)+StaleLimit, c.extendPastPause(deadline), c.extendPastDrain(deadline))
 }
 
 // extendPastPause returns a later deadline if a pause of the relay delays an end that is due at deadline.
@@ -130,7 +130,9 @@ func (c *relayChecker) isWithinRecovery(endTime time.Duration) bool {
 func (c *relayChecker) recordLateStart(origin int, from, to time.Duration) {
 	c.result.LateStarts++
 	c.result.LastLateTime = max(c.result.LastLateTime, to)
-	if !c.isWithinRecovery(to) && !c.isMissingRecorded {
+	if c.isWithinRecovery(to) {
+		c.result.countExcused(LateStartInRecovery, 1)
+	} else if !c.isMissingRecorded {
 		c.isMissingRecorded = true
 		c.recordViolation(Missing, from+StartLimit, "not shown from %v to %v, with a live and reachable publisher at %q", from, to, c.workload.Relays[origin].Name)
 	}

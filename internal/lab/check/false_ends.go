@@ -19,7 +19,11 @@ func (c *relayChecker) checkFalseEnds() {
 		if shown.cause != closedByEnd && !isLostSession {
 			continue
 		}
-		if live := c.findUnaffectedPublication(shown.end); live != nil {
+		live := c.findUnaffectedPublication(shown.end)
+		if live == nil && shown.cause == closedByEnd {
+			live = c.findMovedPublication(shown.end)
+		}
+		if live != nil {
 			c.result.FalseEnds++
 			c.appendSample(Sample{Kind: FalseEndSample, Time: shown.end})
 			c.recordViolation(FalseEnd, shown.end, "ended with a live and reachable publisher at %q", c.workload.Relays[live.origin].Name)
@@ -76,6 +80,14 @@ func (r *reachability) hasBridgedPath(origin int, at time.Duration) bool {
 		return r.computePathDelays(arcs)
 	})[origin]
 	return delay <= (bridgedAgeLimit-(current.start-previous.end))/2
+}
+
+// findStableDelay returns the least delay of the paths from origin that worked during all of [from, to], or infinity.
+func (r *reachability) findStableDelay(origin int, from, to time.Duration) time.Duration {
+	key := [2]int{r.findEpoch(from), r.findEpoch(to)}
+	return computeOnce(&r.stableDelays, key, func() []time.Duration {
+		return r.computePathDelays(intersectArcs(r.epochs[key[0] : key[1]+1]))
+	})[origin]
 }
 
 // computePathDelays returns each origin's least delay to r.relay over at most MaxHops working arcs, or infinity.

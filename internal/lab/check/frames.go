@@ -39,6 +39,7 @@ func (c *relayChecker) checkFrames(subscriptions []subscription, frameInterval t
 	for _, subscription := range subscriptions {
 		c.broadcastIndex, c.broadcast = subscription.event.Broadcast, &c.broadcasts[subscription.event.Broadcast]
 		c.checkFrameSources(subscription)
+		c.checkResults(subscription)
 		unlocated := history.FrameGap{EndMicroseconds: c.horizon.Microseconds(), Lost: subscription.Lost, Duplicated: subscription.Duplicated}
 		for _, gap := range subscription.Gaps {
 			c.countFrameGap(gap)
@@ -64,6 +65,15 @@ func (c *relayChecker) checkFrameSources(checked subscription) {
 	}
 }
 
+func (c *relayChecker) checkResults(checked subscription) {
+	if count := checked.Results.FalselyComplete; count > 0 {
+		c.recordViolation(WrongResult, checked.event.Time, "the subscribers of trace line %d got the result complete %d times despite lost frames", checked.Line, count)
+	}
+	if count := checked.Results.NilReturns; count > 0 {
+		c.recordViolation(WrongResult, checked.event.Time, "Subscribe returned nil %d times for trace line %d, although no track is completed", count, checked.Line)
+	}
+}
+
 // checkStalls counts the subscription if it stalled, and records a violation if no frame followed the stall.
 func (c *relayChecker) checkStalls(checked subscription, limit time.Duration) {
 	lastFrameTime := max(checked.event.Time, 0)
@@ -77,7 +87,9 @@ func (c *relayChecker) checkStalls(checked subscription, limit time.Duration) {
 		endTime = min(endTime, leaveTime)
 	}
 	stallEnd := c.findStallEnd(lastFrameTime, endTime, limit)
-	if stallEnd != -infinity && !c.isWithinRecovery(stallEnd) {
+	if stallEnd != -infinity && c.isWithinRecovery(stallEnd) {
+		c.result.countExcused(StoppedFramesInRecovery, 1)
+	} else if stallEnd != -infinity {
 		c.recordViolation(StoppedFrames, lastFrameTime, "a subscriber of trace line %d received no further frame, with a live and reachable publisher at %v", checked.Line, stallEnd)
 	}
 	if stallEnd != -infinity || slices.ContainsFunc(silences, func(silence history.FrameGap) bool {

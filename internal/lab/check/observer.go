@@ -96,6 +96,8 @@ func (c *relayChecker) recordViolation(kind Kind, at time.Duration, format strin
 	}
 	if c.isExcused == nil || !c.isExcused(violation) {
 		c.result.recordViolation(violation, format, arguments...)
+	} else {
+		c.result.countExcused(Excuse(kind), 1)
 	}
 }
 

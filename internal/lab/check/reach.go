@@ -21,6 +21,7 @@ type reachability struct {
 	stableHopCounts   map[[2]int][]uint8
 	temporalHopCounts map[temporalKey][]uint8
 	usableRelays      map[int][]bool
+	stableDelays      map[[2]int][]time.Duration
 	bridgedDelays     map[[4]int][]time.Duration
 }
 
@@ -38,7 +39,7 @@ type temporalKey struct {
 
 // computePeriods switches to relay. connectTimes lists its observer's connections.
 func (r *reachability) computePeriods(relay int, connectTimes []time.Duration) {
-	r.relay, r.stableHopCounts, r.temporalHopCounts, r.usableRelays, r.bridgedDelays = relay, nil, nil, nil, nil
+	r.relay, r.stableHopCounts, r.temporalHopCounts, r.usableRelays, r.stableDelays, r.bridgedDelays = relay, nil, nil, nil, nil, nil
 	for origin := range r.periods {
 		r.periods[origin] = r.periods[origin][:0]
 	}

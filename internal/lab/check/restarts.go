@@ -21,6 +21,7 @@ func (c *relayChecker) checkReappearances() {
 				c.recordReappearance(NameReappearance, shown.start, lastEnd)
 			default:
 				c.result.InFlightStarts++
+				c.result.countExcused(StartInFlight, 1)
 			}
 		}
 		// A subscriber sees the exit of its relay as the end of every broadcast.

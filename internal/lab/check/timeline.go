@@ -24,6 +24,8 @@ type timeline struct {
 	// maxLinkDelays holds each link's greatest delay plus jitter of the run.
 	maxLinkDelays []time.Duration
 	lastFaultTime time.Duration
+	// oldBuildTimes holds the periods in which some relay ran the old build.
+	oldBuildTimes [][2]time.Duration
 }
 
 type relayState uint8
@@ -78,6 +80,8 @@ type publication struct {
 	knownEnd time.Duration
 	// maxEnd is the greatest end among this and the earlier publications of the name.
 	maxEnd time.Duration
+	// servedUntil bounds the time for which a Go publisher has stayed at its draining relay after end. It is -infinity for any other.
+	servedUntil time.Duration
 	// successor is the index of the publisher's next publication after a move, or 0.
 	successor int
 }
@@ -111,6 +115,8 @@ type timelineBuilder struct {
 	// livePublications maps a relay and a broadcast to an index into its publications.
 	livePublications []map[int]int
 	liveCounts       []int
+	// servedPublications is livePublications for the Go publishers that have stayed at a draining relay.
+	servedPublications map[int]map[int]int
 }
 
 func buildTimeline(workload *trace.Trace, recorded *history.History, clockError time.Duration, result *Result) *timeline {
@@ -120,10 +126,11 @@ func buildTimeline(workload *trace.Trace, recorded *history.History, clockError 
 			neighbors:  make([][]neighbor, len(workload.Relays)),
 			broadcasts: make([]broadcast, len(workload.Names)),
 		},
-		relays:           make([]relayState, len(workload.Relays)),
-		links:            make([]linkCondition, len(workload.Links)),
-		livePublications: make([]map[int]int, len(workload.Relays)),
-		liveCounts:       make([]int, len(workload.Names)),
+		relays:             make([]relayState, len(workload.Relays)),
+		links:              make([]linkCondition, len(workload.Links)),
+		livePublications:   make([]map[int]int, len(workload.Relays)),
+		liveCounts:         make([]int, len(workload.Names)),
+		servedPublications: map[int]map[int]int{},
 	}
 	for index, link := range workload.Links {
 		builder.links[index].LinkProperties = link.LinkProperties
@@ -133,10 +140,12 @@ func buildTimeline(workload *trace.Trace, recorded *history.History, clockError 
 	}
 	builder.events, builder.horizon = orderEvents(workload, recorded, clockError, result)
 	builder.appendEpoch(-infinity, -1)
+	builder.findOldBuildTimes()
 	for index, event := range builder.events {
 		if event.Storm || !event.Type.HasName() && event.Type != trace.Move {
 			builder.lastFaultTime = max(event.time, 0)
 		}
+		builder.endService(event)
 		switch {
 		case event.Type == trace.Move:
 			builder.applyMove(index, result)
@@ -186,7 +195,7 @@ func (b *timelineBuilder) startPublication(origin, eventIndex int) {
 	publications := &b.broadcasts[event.Broadcast].publications
 	started := publication{
 		origin: origin, startEvent: eventIndex, endEvent: eventIndex,
-		earliest: event.earliest, start: event.time, end: event.time, knownEnd: event.time,
+		earliest: event.earliest, start: event.time, end: event.time, knownEnd: event.time, servedUntil: -infinity,
 	}
 	if b.acceptsPublishers(origin) {
 		if b.livePublications[origin] == nil {
@@ -229,6 +238,9 @@ func (b *timelineBuilder) applyRelayEvent(eventIndex int) bool {
 		*state = running
 	case event.Type == loseHost && previous == running:
 		*state = lost
+	}
+	if *state == draining && previous != draining && b.workload.Clients == trace.GoClients {
+		b.startService(event)
 	}
 	if *state == down || *state == draining {
 		for broadcast := range b.livePublications[event.Relay] {

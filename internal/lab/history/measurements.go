@@ -59,6 +59,33 @@ type FrameSummary struct {
 	LastFrameMicroseconds  *int64 `json:"last_frame_us,omitempty"`
 	// Gaps locates losses, duplicates and long silences in time.
 	Gaps []FrameGap `json:"gaps,omitempty"`
+	// Results is zero unless the subscribers use the Go package.
+	Results ResultCounts `json:"results,omitzero"`
+}
+
+// ResultCounts counts what Subscribe has told its callers.
+type ResultCounts struct {
+	// Each report at the end of a publisher is in one of these. Incomplete is the result unknown or missing.
+	Complete   int64 `json:"complete,omitempty"`
+	Unverified int64 `json:"unverified,omitempty"`
+	Skipped    int64 `json:"skipped,omitempty"`
+	Incomplete int64 `json:"incomplete,omitempty"`
+	// FalselyComplete is the result complete without a skip, although a frame between two received ones is absent.
+	FalselyComplete int64 `json:"falsely_complete,omitempty"`
+	// Errors and NilReturns count the calls that returned by themselves.
+	Errors     int64 `json:"errors,omitempty"`
+	NilReturns int64 `json:"nil_returns,omitempty"`
+}
+
+// AddCounts adds other to c.
+func (c *ResultCounts) AddCounts(other ResultCounts) {
+	c.Complete += other.Complete
+	c.Unverified += other.Unverified
+	c.Skipped += other.Skipped
+	c.Incomplete += other.Incomplete
+	c.FalselyComplete += other.FalselyComplete
+	c.Errors += other.Errors
+	c.NilReturns += other.NilReturns
 }
 
 // FrameGap is the interval between two consecutive frames of a subscriber, with the

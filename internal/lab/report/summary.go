@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/relaymesh/relaymesh/internal/lab/history"
 )
 
 // summary is what the text and the HTML page both show.
@@ -53,6 +55,9 @@ func (r *Report) describeRun() []string {
 		lines = append(lines, fmt.Sprintf("%d starts were late, the last until %.1f s. The last fault or storm was at %.1f s, so the recovery took %.1f s.",
 			result.LateStarts, result.LastLateTime.Seconds(), result.LastFaultTime.Seconds(), result.GetRecoveryTime().Seconds()))
 	}
+	if excused := r.Check.ListExcusedCounts(); len(excused) > 0 {
+		lines = append(lines, "Excused: "+strings.Join(excused, ", ")+".")
+	}
 	if len(r.Hosts) > 1 {
 		lines = append(lines, fmt.Sprintf("%d hosts, with a clock error of at most %.2f ms.", r.Hosts[0].HostCount, r.getClockError().Seconds()*1000))
 	}
@@ -72,6 +77,10 @@ func (r *Report) describeRun() []string {
 	}
 	if subscribers.DedicatedSubscribers+subscribers.DedicatedPublishers > 0 {
 		lines = append(lines, fmt.Sprintf("%d subscribers and up to %d publishers at once had their own connection.", subscribers.DedicatedSubscribers, subscribers.DedicatedPublishers))
+	}
+	if results := subscribers.Results; results != (history.ResultCounts{}) {
+		lines = append(lines, fmt.Sprintf("Subscribe reported %d results as complete, %d as complete despite a loss, %d with skips, %d as unverified and %d as unknown or missing. It failed %d times.",
+			results.Complete, results.FalselyComplete, results.Skipped, results.Unverified, results.Incomplete, results.Errors))
 	}
 	return append(lines,
 		fmt.Sprintf("%s: %d of the trace's %d subscriptions existed, on %d sessions.", sampling, subscribers.Subscriptions, subscribers.InTrace, subscribers.Sessions),

@@ -24,6 +24,8 @@ type Subscribers struct {
 	ReceivedFrames       int64 `json:"received_frames"`
 	LostFrames           int64 `json:"lost_frames"`
 	DuplicatedFrames     int64 `json:"duplicated_frames"`
+	// Results is zero unless the subscribers use the Go package.
+	Results history.ResultCounts `json:"results,omitzero"`
 }
 
 // FrameGaps totals the gaps that ended in a phase. The subscribers of one event share a gap.
@@ -97,6 +99,7 @@ func (r *Report) summarizeFrames(measurements *history.Measurements) {
 		r.Subscribers.ReceivedFrames += summary.Received
 		r.Subscribers.LostFrames += summary.Lost
 		r.Subscribers.DuplicatedFrames += summary.Duplicated
+		r.Subscribers.Results.AddCounts(summary.Results)
 		for _, gap := range summary.Gaps {
 			gaps := r.Phases[r.findPhase(time.Duration(gap.EndMicroseconds)*time.Microsecond)].FrameGaps
 			gaps.Count++

@@ -54,6 +54,7 @@ type sequenceChecker struct {
 	longestGap                   time.Duration
 	gaps                         []frameGap
 
+	results        resultChecker
 	corruptedCount int64
 	publisherLines []int // One entry per change of publisher.
 
@@ -148,6 +149,7 @@ func summarizeFrames(line int, checkers []sequenceChecker, timeZero, duration, l
 		summary.Received += checker.receivedCount
 		summary.LongestGapMicroseconds = max(summary.LongestGapMicroseconds, checker.longestGap.Microseconds())
 		gaps = append(gaps, checker.gaps...)
+		summary.Results.AddCounts(checker.results.counts)
 		summary.Corrupted += checker.corruptedCount
 		summary.PublisherLines = append(summary.PublisherLines, checker.publisherLines...)
 	}

@@ -166,10 +166,14 @@ func (r *run) runGoViewer(ctx context.Context, viewer *goclient.Client, member s
 			}
 		})
 	})
+	options := goclient.SubscribeOptions{OnReport: func(report goclient.Report) {
+		member.updateChecker(func(checker *sequenceChecker) { checker.results.recordReport(report) })
+	}}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, redialDelay) {
 		member.updateChecker((*sequenceChecker).beginSubscription)
 		var publicationID, publicationCount uint64
-		_ = viewer.Subscribe(ctx, path, trackName, func(frame goclient.Frame) {
+		_, err := viewer.SubscribeWithOptions(ctx, path, trackName, options, func(frame goclient.Frame) {
+			member.updateChecker(func(checker *sequenceChecker) { checker.results.recordFrame(frame) })
 			if frame.PublicationID != publicationID {
 				publicationID, publicationCount = frame.PublicationID, publicationCount+1
 				member.updateChecker((*sequenceChecker).recordInterruption)
@@ -180,5 +184,8 @@ func (r *run) runGoViewer(ctx context.Context, viewer *goclient.Client, member s
 				member.updateChecker(func(checker *sequenceChecker) { checker.checkRepeatedFrame(frame.Payload) })
 			}
 		})
+		if ctx.Err() == nil {
+			member.updateChecker(func(checker *sequenceChecker) { checker.results.recordReturn(err) })
+		}
 	}
 }
