@@ -86,7 +86,7 @@ func TestGroupsThatPrecedeADelayedForeignRestartAreNotForwarded(t *testing.T) {
 		if frames := receiver.getFrames(); string(frames[len(frames)-1].Payload) == "second" {
 			violation = errors.New("the subscription to the first publication got frames of the second")
 		}
-		testsupport.ExpectIntermittentFailure(t, violation)
+		testsupport.ExpectFailure(t, violation)
 	})
 }
 

@@ -3,7 +3,6 @@ package relay_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,15 +37,10 @@ func TestLinksNegotiateTheHighestCommonVersion(t *testing.T) {
 }
 
 func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
-	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
-		for attemptCount := 1; !checkMutualDials(t, mix); attemptCount++ {
-			require.Less(t, attemptCount, 3, "the relay with the lower ID never commits to its own session")
-		}
-	})
+	runVirtualCases(t, versionMixes, checkMutualDials)
 }
 
-// checkMutualDials reports whether the dials were simultaneous. A relay whose handshake ends after the other's session has arrived does not commit.
-func checkMutualDials(t *testing.T, mix versionMix) (hasLowerCommitted bool) {
+func checkMutualDials(t *testing.T, mix versionMix) {
 	relays := mix.startRelays(t, "a", "b")
 	if identity.DeriveRelayID("a") > identity.DeriveRelayID("b") {
 		slices.Reverse(relays)
@@ -64,12 +58,10 @@ func checkMutualDials(t *testing.T, mix versionMix) (hasLowerCommitted bool) {
 		observers[index].waitForActiveCount(200)
 		waitUntil(t, "the relay is ready", func() bool { return r.getStatus().Ready })
 	}
-	hasLowerCommitted = strings.Contains(lower.log.String(), "dialer=true")
-	assert.Equal(t, hasLowerCommitted, lower.getPeer(higher.settings.Name).Dialer)
-	assert.Equal(t, !hasLowerCommitted, higher.getPeer(lower.settings.Name).Dialer)
+	assert.True(t, lower.getPeer(higher.settings.Name).Dialer)
+	assert.False(t, higher.getPeer(lower.settings.Name).Dialer)
 	assert.Equal(t, 1, lower.countLinks(higher.settings.Name))
 	assert.LessOrEqual(t, higher.countLinks(lower.settings.Name), 2)
-	return hasLowerCommitted
 }
 
 func TestFullMeshOfMutualDialsConverges(t *testing.T) {

@@ -3,8 +3,6 @@
 package faults_test
 
 import (
-	"fmt"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -20,8 +18,8 @@ type lateInput struct {
 	lineCount           int
 }
 
-// checkDelivery returns an error if `publish` succeeds although its viewer lacks a line.
-func (input lateInput) checkDelivery(t *testing.T) error {
+// requireDelivery restarts the relay, so every line must arrive, and both commands report that, whichever process takes the lines.
+func (input lateInput) requireDelivery(t *testing.T) {
 	t.Helper()
 	origin := startRelay(t, "origin")
 	edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, netem.Properties{Delay: input.peerDelay, MbitPerSecond: 1}).address)
@@ -30,25 +28,23 @@ func (input lateInput) checkDelivery(t *testing.T) error {
 	time.Sleep(input.endDelay)
 	pipeline.writeLines(t, input.lineCount)
 	require.NoError(t, pipeline.input.Close())
-	defer time.AfterFunc(maxEndDelay, func() { _ = pipeline.publisher.Kill() }).Stop() // It waits for a relay that has already exited.
-	state, err := pipeline.publisher.Wait()
+	_, err := origin.Wait()
 	require.NoError(t, err)
-	countLines := func() int { return strings.Count(pipeline.output.String(), "\n") }
-	if state.Success() && !hostStalls.WaitUntil(time.Now(), maxEndDelay, func() bool { return countLines() == pipeline.inputCount }) {
-		return fmt.Errorf("publish succeeded, but the viewer has %d of %d lines", countLines(), pipeline.inputCount)
-	}
-	return nil
+	origin.startProcess(t)
+	require.Zero(t, waitForExitCode(t, pipeline.publisher.Process), "exit code of publish")
+	pipeline.waitForEveryLine(t)
+	pipeline.viewer.WaitForLog(t, "result=complete") // It keeps running, for the next publisher.
 }
 
 // The input ends in the last wait of the drain, which takes two round trips of the peer link.
 func TestDrainDeliversAnInputThatEndsJustBeforeTheExit(t *testing.T) {
 	t.Parallel()
 	input := lateInput{peerDelay: 200 * time.Millisecond, endDelay: 2600 * time.Millisecond, lineCount: 1000}
-	require.NoError(t, input.checkDelivery(t))
+	input.requireDelivery(t)
 }
 
 func TestDrainDeliversALateInputOverALongPath(t *testing.T) {
 	t.Parallel()
 	input := lateInput{peerDelay: 500 * time.Millisecond, endDelay: 4200 * time.Millisecond, lineCount: 1}
-	require.NoError(t, input.checkDelivery(t))
+	input.requireDelivery(t)
 }

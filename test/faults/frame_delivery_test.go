@@ -26,10 +26,10 @@ import (
 
 // linePipeline is `publish` and `subscribe` of one name.
 type linePipeline struct {
-	publisher  testsupport.Process
-	input      io.WriteCloser
-	output     testsupport.OutputBuffer
-	inputCount int
+	publisher, viewer testsupport.Process
+	input             io.WriteCloser
+	output            testsupport.OutputBuffer
+	inputCount        int
 }
 
 // startLinePipeline returns when a first line has passed.
@@ -45,7 +45,7 @@ func startLinePipeline(t *testing.T, viewerAddress string, publisherAddresses ..
 	pipeline.publisher = testsupport.StartProcess(t, publish, nil)
 	subscribe := exec.Command(binaryPath, "subscribe", "live/log", "--dev", "--relay", viewerAddress)
 	subscribe.Stdout = &pipeline.output
-	testsupport.StartProcess(t, subscribe, nil)
+	pipeline.viewer = testsupport.StartProcess(t, subscribe, nil)
 	pipeline.writeLines(t, 1)
 	pipeline.waitForEveryLine(t)
 	return pipeline

@@ -26,11 +26,16 @@ func RunTest(t *testing.T, run func(t *testing.T)) {
 	t.Helper()
 	defer limitProcessors()()
 	startTime := time.Now() // Publication IDs, tokens and certificates depend on the date.
+	var inner *testing.T
 	synctest.Test(t, func(t *testing.T) {
+		inner = t
 		time.Sleep(time.Until(startTime))
 		t.Cleanup(func() { time.Sleep(settleDuration) })
 		run(t)
 	})
+	if inner.Skipped() { // Otherwise an expected failure would be listed as a pass.
+		t.SkipNow()
+	}
 }
 
 // IsActive reports whether the caller runs in virtual time.

@@ -186,7 +186,7 @@ func TestMediaIsTimelyOnANewLongLink(t *testing.T) {
 		if milliseconds := slices.Max(results["peak lag ms"]); milliseconds > 2000 {
 			violation = fmt.Errorf("media was %.0f ms late, expected at most 2000", milliseconds)
 		}
-		testsupport.ExpectIntermittentFailure(t, violation)
+		testsupport.ExpectFailure(t, violation)
 	})
 }
 
@@ -201,6 +201,6 @@ func TestMediaKeepsItsRateWithExtremeJitter(t *testing.T) {
 		if percent := results.getMedian("delivered percent"); percent < 90 {
 			violation = fmt.Errorf("the link delivered %.0f%% of the media, expected at least 90%%", percent)
 		}
-		testsupport.ExpectIntermittentFailure(t, violation)
+		testsupport.ExpectFailure(t, violation)
 	})
 }
