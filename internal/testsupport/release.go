@@ -11,22 +11,45 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// PreviousRelease is the commit of the build from which a mesh can be upgraded.
-const PreviousRelease = "7e914c8"
+// The commits of the releases from which a mesh can be upgraded: versions 0.3 and 0.4.
+const (
+	PreviousRelease = "7e914c8"
+	Release04       = "d9f5f8de"
+)
 
-// BuildRelease returns the path of the binary of PreviousRelease, which it keeps with its source in the user's cache directory.
+// RunWithEachRelease runs a subtest for each release. It builds them first, because the compiler would starve the relays of parallel tests.
+// With isParallel, the test and its subtests are parallel.
+func RunWithEachRelease(t *testing.T, isParallel bool, run func(t *testing.T, releasePath string)) {
+	releasePaths := map[string]string{"0.3": BuildRelease(t), "0.4": BuildCommit(t, Release04)}
+	if isParallel {
+		t.Parallel()
+	}
+	for version, releasePath := range releasePaths {
+		t.Run(version, func(t *testing.T) {
+			if isParallel {
+				t.Parallel()
+			}
+			run(t, releasePath)
+		})
+	}
+}
+
+// BuildRelease is BuildCommit for PreviousRelease.
+func BuildRelease(t *testing.T) string { return BuildCommit(t, PreviousRelease) }
+
+// BuildCommit returns the path of the binary of commit, which it keeps with its source in the user's cache directory.
 // It skips the test in a copy without that commit. The working directory must be two levels below the repository's root.
-func BuildRelease(t *testing.T) string {
+func BuildCommit(t *testing.T, commit string) string {
 	cacheDirectory, err := os.UserCacheDir()
 	require.NoError(t, err)
 	cacheDirectory = filepath.Join(cacheDirectory, "relaymesh", runtime.Version())
-	binaryPath := filepath.Join(cacheDirectory, PreviousRelease, "relaymesh")
+	binaryPath := filepath.Join(cacheDirectory, commit, "relaymesh")
 	if _, err := os.Stat(binaryPath); err == nil {
 		return binaryPath
 	}
-	archive, err := exec.Command("git", "-C", "../..", "archive", PreviousRelease).Output()
+	archive, err := exec.Command("git", "-C", "../..", "archive", commit).Output()
 	if err != nil {
-		t.Skipf("git archive %s failed, so this copy lacks the project's history: %v", PreviousRelease, err)
+		t.Skipf("git archive %s failed, so this copy lacks the project's history: %v", commit, err)
 	}
 	// The rename below is atomic, so test processes can build concurrently.
 	require.NoError(t, os.MkdirAll(cacheDirectory, 0o755))

@@ -34,25 +34,26 @@ func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
 }
 
 func TestDrainingOriginPassesAnEndToThePreviousRelease(t *testing.T) {
-	edge := newRelay("edge")
-	edge.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
-	t.Parallel()
-	edge.startProcess(t)
-	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 70 * time.Millisecond}).address)
-	publisher, viewer := dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "other"))
-	require.NoError(t, publisher.Publish(nil, "x"))
-	go func() { _ = viewer.Subscribe(t.Context(), "other", "video", func(client.Frame) {}) }()
-	recorder := recordWatch(t, viewer, "x")
-	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	testsupport.RunWithEachRelease(t, true, func(t *testing.T, releasePath string) {
+		edge := newRelay("edge")
+		edge.executablePath = releasePath
+		edge.startProcess(t)
+		origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 70 * time.Millisecond}).address)
+		publisher, viewer := dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress)
+		require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "other"))
+		require.NoError(t, publisher.Publish(nil, "x"))
+		go func() { _ = viewer.Subscribe(t.Context(), "other", "video", func(client.Frame) {}) }()
+		recorder := recordWatch(t, viewer, "x")
+		recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 
-	require.NoError(t, origin.Signal(syscall.SIGTERM))
-	time.Sleep(2 * time.Second)
-	publisher.Close()
-	time.Sleep(time.Second)
-	var violation error
-	if counts := recorder.getCounts(); counts.endCount == 0 {
-		violation = fmt.Errorf("the counts are %+v 1 s after the publisher has left, expected an end", counts)
-	}
-	require.NoError(t, violation)
+		require.NoError(t, origin.Signal(syscall.SIGTERM))
+		time.Sleep(2 * time.Second)
+		publisher.Close()
+		time.Sleep(time.Second)
+		var violation error
+		if counts := recorder.getCounts(); counts.endCount == 0 {
+			violation = fmt.Errorf("the counts are %+v 1 s after the publisher has left, expected an end", counts)
+		}
+		require.NoError(t, violation)
+	})
 }

@@ -23,13 +23,20 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-var runsAllMixes = flag.Bool("all-mixes", false, "test all 32 mixes with the previous release instead of 16")
+var runsAllMixes = flag.Bool("all-mixes", false, "test all 32 mixes with each release instead of 16")
 
 // frameBuild holds the executables of one version. The client is testdata/frameclient.
 type frameBuild struct{ name, relayPath, clientPath string }
 
-// buildBothVersions must precede t.Parallel, because the compiler would starve the relays of parallel tests.
-func buildBothVersions(t *testing.T) (previous, current frameBuild) {
+// runWithEachFrameBuild runs beside no other test, because the compiler would starve their relays, as would the many processes of run.
+func runWithEachFrameBuild(t *testing.T, run func(t *testing.T, previous, current frameBuild)) {
+	testsupport.RunWithEachRelease(t, false, func(t *testing.T, releasePath string) {
+		previous, current := buildBothVersions(t, releasePath)
+		run(t, previous, current)
+	})
+}
+
+func buildBothVersions(t *testing.T, releasePath string) (previous, current frameBuild) {
 	sourcePath, err := filepath.Abs("testdata/frameclient/main.go")
 	require.NoError(t, err)
 	buildClient := func(moduleDirectory string) string {
@@ -39,8 +46,7 @@ func buildBothVersions(t *testing.T) (previous, current frameBuild) {
 		testsupport.RunCommand(t, command, 0)
 		return clientPath
 	}
-	releasePath := testsupport.BuildRelease(t)
-	return frameBuild{"old", releasePath, buildClient(filepath.Dir(releasePath))}, frameBuild{"new", binaryPath, buildClient(".")}
+	return frameBuild{filepath.Base(t.Name()), releasePath, buildClient(filepath.Dir(releasePath))}, frameBuild{"new", binaryPath, buildClient(".")}
 }
 
 func (b frameBuild) startRelay(t *testing.T, name string, peerAddresses ...string) *relayProcess {
@@ -61,7 +67,7 @@ type frameTransfer struct {
 	publisherOutput, viewerOutput    testsupport.OutputBuffer
 	completesTrack, mayPublisherFail bool
 	publisherStartTime               time.Time
-	isPublisherOld                   bool
+	isPublisherRelease03             bool
 }
 
 func (f *frameTransfer) startPublisher(t *testing.T, build frameBuild, addresses ...string) {
@@ -73,7 +79,7 @@ func (f *frameTransfer) startPublisher(t *testing.T, build frameBuild, addresses
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	command.Stdout = &f.publisherOutput
-	f.publisherStartTime, f.isPublisherOld = time.Now(), build.name == "old"
+	f.publisherStartTime, f.isPublisherRelease03 = time.Now(), build.name == "0.3"
 	f.publisher, f.publisherInput = testsupport.StartProcess(t, command, nil), input
 }
 
@@ -98,7 +104,7 @@ func (f *frameTransfer) waitForFurtherFrames(t *testing.T, frameCount int) {
 func (f *frameTransfer) requireExactDelivery(t *testing.T) {
 	t.Helper()
 	require.NoError(t, f.publisherInput.Close())
-	if exitCode := waitForExitCode(t, f.publisher.Process); exitCode == 1 && f.isPublisherOld && !f.mayPublisherFail && hostStalls.HasStalledSince(f.publisherStartTime) {
+	if exitCode := waitForExitCode(t, f.publisher.Process); exitCode == 1 && f.isPublisherRelease03 && !f.mayPublisherFail && hostStalls.HasStalledSince(f.publisherStartTime) {
 		// Its session times out after 2 s, and its Shutdown then fails although the frames arrive, also among relays of its own release.
 		f.publisher.WaitForLog(t, "the subscription ended before the relay acknowledged its frames")
 	} else if !f.mayPublisherFail {
@@ -157,9 +163,12 @@ func startMixedMesh(t *testing.T, mix buildMix, completesTrack bool) *mixedMesh 
 	return m
 }
 
-// Each case has seven processes, so the cases run beside no other test. The fallback of each relay has the version of a neighbor, so the events also cross from one version to the other.
+// The fallback of each relay has the version of a neighbor, so the events also cross from one version to the other.
 func TestFramesArriveExactlyInEachMixWithThePreviousRelease(t *testing.T) {
-	previous, current := buildBothVersions(t)
+	runWithEachFrameBuild(t, checkFramesInEachMix)
+}
+
+func checkFramesInEachMix(t *testing.T, previous, current frameBuild) {
 	runInEachMix(t, previous, current, map[string]func(*testing.T, *mixedMesh){
 		"completion":     func(*testing.T, *mixedMesh) {},
 		"departure":      func(*testing.T, *mixedMesh) {},
@@ -169,7 +178,7 @@ func TestFramesArriveExactlyInEachMixWithThePreviousRelease(t *testing.T) {
 		"edge crash":     func(t *testing.T, m *mixedMesh) { m.stopRelayAndContinue(t, m.edge, syscall.SIGKILL) },
 		"origin crash": func(t *testing.T, m *mixedMesh) {
 			m.stopRelayAndContinue(t, m.origin, syscall.SIGKILL)
-			m.mayPublisherFail = m.isPublisherOld // Its Shutdown fails after any lost session.
+			m.mayPublisherFail = m.isPublisherRelease03 // Its Shutdown fails after any lost session.
 		},
 		"departure during a failover": func(t *testing.T, m *mixedMesh) {
 			m.transit.stopProcess(t, syscall.SIGKILL)
@@ -205,7 +214,10 @@ func runInEachMix(t *testing.T, previous, current frameBuild, events map[string]
 
 // Both clients move to the relay that is replaced next.
 func TestFramesArriveExactlyDuringARollingUpgradeAndRollback(t *testing.T) {
-	previous, current := buildBothVersions(t)
+	runWithEachFrameBuild(t, checkFramesDuringARollingUpgrade)
+}
+
+func checkFramesDuringARollingUpgrade(t *testing.T, previous, current frameBuild) {
 	for _, clients := range [][2]frameBuild{{previous, previous}, {previous, current}, {current, previous}, {current, current}} {
 		t.Run(clients[0].name+" publisher, "+clients[1].name+" viewer", func(t *testing.T) {
 			t.Parallel()

@@ -17,10 +17,9 @@ import (
 
 // movePublishBehindThePreviousRelease drains the relay of publish during the group after firstGroupCount others.
 // It returns an error if subscribe repeats a line.
-func movePublishBehindThePreviousRelease(t *testing.T, firstGroupCount int) error {
+func movePublishBehindThePreviousRelease(t *testing.T, releasePath string, firstGroupCount int) error {
 	edge := newRelay("edge")
-	edge.executablePath = testsupport.BuildRelease(t)
-	t.Parallel()
+	edge.executablePath = releasePath
 	edge.startProcess(t)
 	first, fallback := startRelay(t, "first", "--peer", edge.peerAddress), startRelay(t, "fallback", "--peer", edge.peerAddress)
 	edge.waitForLinks(t, 2)
@@ -46,9 +45,13 @@ func movePublishBehindThePreviousRelease(t *testing.T, firstGroupCount int) erro
 }
 
 func TestMoveOfPublishRepeatsNoLineBehindThePreviousRelease(t *testing.T) {
-	require.NoError(t, movePublishBehindThePreviousRelease(t, 1))
+	testsupport.RunWithEachRelease(t, true, func(t *testing.T, releasePath string) {
+		require.NoError(t, movePublishBehindThePreviousRelease(t, releasePath, 1))
+	})
 }
 
 func TestMoveOfPublishInItsFirstGroupRepeatsNoLineBehindThePreviousRelease(t *testing.T) {
-	require.NoError(t, movePublishBehindThePreviousRelease(t, 0))
+	testsupport.RunWithEachRelease(t, true, func(t *testing.T, releasePath string) {
+		require.NoError(t, movePublishBehindThePreviousRelease(t, releasePath, 0))
+	})
 }

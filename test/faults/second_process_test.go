@@ -16,34 +16,35 @@ import (
 )
 
 func TestBroadcastsReturnAfterASecondProcessHasEndedThem(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t)
-	for _, role := range []string{"survivor", "neighbor"} {
-		t.Run("the "+role+" runs "+testsupport.PreviousRelease, func(t *testing.T) {
-			t.Parallel()
-			startRole := func(name string, arguments ...string) *relayProcess {
-				r := newRelay(name, arguments...)
-				if name == role {
-					r.executablePath = releasePath
+	testsupport.RunWithEachRelease(t, true, func(t *testing.T, releasePath string) {
+		for _, role := range []string{"survivor", "neighbor"} {
+			t.Run("the "+role+" runs the release", func(t *testing.T) {
+				t.Parallel()
+				startRole := func(name string, arguments ...string) *relayProcess {
+					r := newRelay(name, arguments...)
+					if name == role {
+						r.executablePath = releasePath
+					}
+					r.startProcess(t)
+					return r
 				}
-				r.startProcess(t)
-				return r
-			}
-			neighbor := startRole("neighbor")
-			path := startPath(t, neighbor.peerAddress, netem.Properties{})
-			survivor := startRole("survivor", "--peer", path.address)
-			recorder := recordWatch(t, dialClient(t, neighbor.clientAddress), "")
-			require.NoError(t, dialClient(t, survivor.clientAddress).Publish(nil, generateNames("live", 10)...))
-			recorder.waitForCounts(t, eventCounts{10, 0}, setupTimeout)
+				neighbor := startRole("neighbor")
+				path := startPath(t, neighbor.peerAddress, netem.Properties{})
+				survivor := startRole("survivor", "--peer", path.address)
+				recorder := recordWatch(t, dialClient(t, neighbor.clientAddress), "")
+				require.NoError(t, dialClient(t, survivor.clientAddress).Publish(nil, generateNames("live", 10)...))
+				recorder.waitForCounts(t, eventCounts{10, 0}, setupTimeout)
 
-			path.setProperties(netem.Properties{IsCut: true})
-			secondProcess := startRelay(t, "survivor", "--peer", neighbor.peerAddress)
-			recorder.waitForCounts(t, eventCounts{10, 10}, setupTimeout)
-			secondProcess.stopProcess(t, syscall.SIGKILL)
-			path.setProperties(netem.Properties{})
-			exitTime := time.Now()
-			assert.Less(t, recorder.waitForCounts(t, eventCounts{20, 10}, setupTimeout).Sub(exitTime), maxStartDelay)
-		})
-	}
+				path.setProperties(netem.Properties{IsCut: true})
+				secondProcess := startRelay(t, "survivor", "--peer", neighbor.peerAddress)
+				recorder.waitForCounts(t, eventCounts{10, 10}, setupTimeout)
+				secondProcess.stopProcess(t, syscall.SIGKILL)
+				path.setProperties(netem.Properties{})
+				exitTime := time.Now()
+				assert.Less(t, recorder.waitForCounts(t, eventCounts{20, 10}, setupTimeout).Sub(exitTime), maxStartDelay)
+			})
+		}
+	})
 }
 
 func TestDrainingProcessLeavesItsLinksToItsReplacement(t *testing.T) {
@@ -62,37 +63,37 @@ func TestDrainingProcessLeavesItsLinksToItsReplacement(t *testing.T) {
 }
 
 func TestReplacementOfARunningPreviousReleaseKeepsItsBroadcasts(t *testing.T) {
-	t.Parallel()
-	releasePath := testsupport.BuildRelease(t)
-	for _, neighborBuild := range []string{"this build", testsupport.PreviousRelease} {
-		t.Run("its neighbor runs "+neighborBuild, func(t *testing.T) {
-			t.Parallel()
-			neighbor := newRelay("neighbor")
-			if neighborBuild == testsupport.PreviousRelease {
-				neighbor.executablePath = releasePath
-			}
-			neighbor.startProcess(t)
-			gateway, replaced := startRelay(t, "gateway", "--peer", neighbor.peerAddress), newRelay("origin", "--peer", neighbor.peerAddress)
-			replaced.executablePath = releasePath
-			replaced.startProcess(t)
-			recorder := recordAnnouncements(t, dialSession(t, gateway.clientAddress, nil))
-			require.NoError(t, dialClient(t, replaced.clientAddress).Publish(nil, "first"))
-			recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+	testsupport.RunWithEachRelease(t, true, func(t *testing.T, releasePath string) {
+		for _, neighborBuild := range []string{"this build", "the release"} {
+			t.Run("its neighbor runs "+neighborBuild, func(t *testing.T) {
+				t.Parallel()
+				neighbor := newRelay("neighbor")
+				if neighborBuild == "the release" {
+					neighbor.executablePath = releasePath
+				}
+				neighbor.startProcess(t)
+				gateway, replaced := startRelay(t, "gateway", "--peer", neighbor.peerAddress), newRelay("origin", "--peer", neighbor.peerAddress)
+				replaced.executablePath = releasePath
+				replaced.startProcess(t)
+				recorder := recordAnnouncements(t, dialSession(t, gateway.clientAddress, nil))
+				require.NoError(t, dialClient(t, replaced.clientAddress).Publish(nil, "first"))
+				recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
 
-			// The path opens after the publication, so that the first live set has it.
-			path := startPath(t, gateway.peerAddress, netem.Properties{IsCut: true})
-			replacement := startRelay(t, "origin", "--peer", path.address)
-			local := recordWatch(t, dialClient(t, replacement.clientAddress), "live")
-			require.NoError(t, dialClient(t, replacement.clientAddress).Publish(nil, "live/x"))
-			local.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
-			path.setProperties(netem.Properties{})
-			replacement.waitForLinks(t, 1)
-			time.Sleep(maxStartDelay)
-			var violation error
-			if counts := local.getCounts(); counts != (eventCounts{1, 0}) {
-				violation = fmt.Errorf("the replacement's broadcast has the counts %+v, expected one start", counts)
-			}
-			require.NoError(t, violation)
-		})
-	}
+				// The path opens after the publication, so that the first live set has it.
+				path := startPath(t, gateway.peerAddress, netem.Properties{IsCut: true})
+				replacement := startRelay(t, "origin", "--peer", path.address)
+				local := recordWatch(t, dialClient(t, replacement.clientAddress), "live")
+				require.NoError(t, dialClient(t, replacement.clientAddress).Publish(nil, "live/x"))
+				local.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+				path.setProperties(netem.Properties{})
+				replacement.waitForLinks(t, 1)
+				time.Sleep(maxStartDelay)
+				var violation error
+				if counts := local.getCounts(); counts != (eventCounts{1, 0}) {
+					violation = fmt.Errorf("the replacement's broadcast has the counts %+v, expected one start", counts)
+				}
+				require.NoError(t, violation)
+			})
+		}
+	})
 }

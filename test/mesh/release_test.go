@@ -15,7 +15,10 @@ import (
 )
 
 func TestUpgradeFromReleaseAndRollbackDisturbNoSubscriber(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
+	testsupport.RunWithEachRelease(t, false, checkUpgradeAndRollback)
+}
+
+func checkUpgradeAndRollback(t *testing.T, releasePath string) {
 	startLogPath := filepath.Join(t.TempDir(), "starts")
 	oldWrapper := writeRelayWrapper(t, releasePath, fmt.Sprintf("echo old >>'%s'", startLogPath))
 	newWrapper := writeRelayWrapper(t, binaryPath, fmt.Sprintf("echo new >>'%s'", startLogPath))
