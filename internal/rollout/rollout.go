@@ -158,7 +158,8 @@ func (r *Rollout) replaceBatches(ctx context.Context) error {
 	batch := r.State.listNames(phaseReplaced)
 	for batchNumber := 1; ; batchNumber++ {
 		err := r.checkFleet(ctx, batch)
-		if err == nil && r.isInCanary() && len(r.State.listNames(phaseReplaced)) >= r.Options.CanaryCount {
+		// A selection can have fewer relays than the canary.
+		if count := len(r.State.listNames(phaseReplaced)); err == nil && r.isInCanary() && (count >= r.Options.CanaryCount || count > 0 && len(r.listRemaining()) == 0) {
 			err = r.watchCanary(ctx)
 		}
 		if err == nil {
@@ -195,7 +196,7 @@ func (r *Rollout) watchCanary(ctx context.Context) error {
 		return err
 	}
 	r.printClientRefusals(names)
-	r.State.HasPassedCanary = true
+	r.State.HasPassedCanary = len(names) >= r.Options.CanaryCount
 	return nil
 }
 

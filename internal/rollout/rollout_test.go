@@ -71,6 +71,15 @@ func TestDefectiveCanaryStopsTheRolloutAndIsRolledBackAlone(t *testing.T) {
 	}
 }
 
+func TestSelectionOfFewerRelaysThanTheCanaryIsWatched(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e00.00"].defect = "crashes"
+		trial := m.newRollout("new")
+		trial.Options.CanaryCount, trial.Options.OnlyPatterns = 2, []string{"e00.00"}
+		require.ErrorContains(t, trial.ReplaceRelays(t.Context()), "the canary has failed")
+	})
+}
+
 func TestUnexpectedVersionFailsAndExpectedVersionIsNotRestarted(t *testing.T) {
 	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
 		m.relays["g00"].build.Version = "new"

@@ -9,5 +9,6 @@
 | The rollback did not restore a successor that had crashed, or did not start if that was the seed. | It needed a recorded failure, and the verification dropped the neighbors' addresses. | A closed port suffices, and the addresses stay. | `TestRollbackRestoresASuccessorThatHasCrashed` |
 | `--fleet` restarted relays that the file lacks. | Its crawl selected all that it found. | The others only count for the batches. | `TestExpectedVersionSparesTheRelaysOfATrial` |
 | `--expect-version` restarted the relays of a trial. | A record hid the version. | A pending record does not. | The same |
+| By reading: a trial of fewer relays than `--canary` was not watched. | The watch waited for the full count. | It also begins when the selection is done. | `TestSelectionOfFewerRelaysThanTheCanaryIsWatched` |
 
 - **Cost:** None.
