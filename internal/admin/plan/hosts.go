@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 )
@@ -34,25 +36,26 @@ type row struct {
 
 // ParseHosts reads lines of the form "[NAME=]HOST[:PORT] REGION [gateway]", or CSV with a header. path is for errors.
 func ParseHosts(path, content string) ([]Host, error) {
-	rows, columns, err := readTable(content)
+	rows, columns, err := readTable(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(content))
 	if err != nil {
 		return nil, fmt.Errorf("%s:%w", path, err)
 	}
 	var hosts []Host
 	lineNumbers := map[string]int{} // By name and by address.
-	regions := map[string]string{}  // By their lower case.
+	regions := map[string]string{}  // By regionKey.
 	for _, current := range rows {
 		host, err := columns.parseHost(current.cells)
 		if earlier := cmp.Or(lineNumbers[host.Name], lineNumbers[host.Address]); err == nil && earlier != 0 {
 			err = fmt.Errorf("line %d has the name %q or the address %q too", earlier, host.Name, host.Address)
 		}
-		if earlier := regions[strings.ToLower(host.Region)]; err == nil && earlier != "" && earlier != host.Region {
-			err = fmt.Errorf("the region %q differs only in case from %q, expected one spelling", host.Region, earlier)
+		regionKey := strings.ToLower(norm.NFKC.String(host.Region))
+		if earlier := regions[regionKey]; err == nil && earlier != "" && earlier != host.Region {
+			err = fmt.Errorf("the region %+q differs only in case or encoding from %+q, expected one spelling", host.Region, earlier)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", path, current.lineNumber, err)
 		}
-		hosts, regions[strings.ToLower(host.Region)] = append(hosts, host), host.Region
+		hosts, regions[regionKey] = append(hosts, host), host.Region
 		lineNumbers[host.Name], lineNumbers[host.Address] = current.lineNumber, current.lineNumber
 	}
 	if len(hosts) == 0 {

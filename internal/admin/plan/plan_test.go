@@ -101,7 +101,8 @@ func TestCSVAsPeopleSaveIt(t *testing.T) {
 		assert.Equal(t, expected, actual, content)
 	}
 	for content, expectedError := range map[string]string{
-		"a fra\nb FRA":                              `hosts:2: the region "FRA" differs only in case from "fra"`,
+		"a fra\nb FRA":                              `hosts:2: the region "FRA" differs only in case or encoding from "fra"`,
+		"a z\u00fcrich\rb zu\u0308rich":             "hosts:2: the region",
 		"host,ip,region\na,192.0.2.1,fra":           `hosts:1: the columns "host" and "ip"`,
 		"host,region,role\na,fra,gw":                `hosts:2: role is "gw"`,
 		"host,region,port\na:1,fra,2":               "hosts:2: the port is given twice",
