@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -10,8 +12,11 @@ import (
 )
 
 // externalSessionFaultsLabel is the label of a mark for faults that an external relay does not outlast or route around: it closes a session
-// after a short cut, and keeps using a link with heavy loss. Starts and restarts are then judged only once all faults have ended.
+// after a short cut, and keeps using a link with heavy loss. Starts and restarts are then judged only externalFaultWindow after each fault.
 const externalSessionFaultsLabel = "external-session-faults"
+
+// externalFaultWindow covers the end of a lease and a start.
+const externalFaultWindow = check.StaleLimit + check.StartLimit
 
 // maxCheckedGeneration bounds the restarts of one foreign name in a schedule.
 const maxCheckedGeneration = 64
@@ -97,6 +102,24 @@ func (s *simulation) followSubscription(r *relay, name string) (path []uint64, h
 	return append(path, r.id), false
 }
 
+// isNearFault reports whether a link or relay has changed within externalFaultWindow before at, or a link then had a one-way cut or heavy loss.
+func isNearFault(timeline *trace.Trace, at time.Duration) bool {
+	isCutOneWay, isLossy := map[int]bool{}, map[int]bool{}
+	for _, event := range timeline.Events {
+		_, isFault := parseFault(timeline, &event)
+		switch {
+		case event.Time > at || !isFault && !event.Type.HasLink() && (!event.Type.HasRelay() || event.Type.HasName()):
+		case event.Time >= at-externalFaultWindow:
+			return true
+		case event.Type == trace.Impair:
+			isLossy[event.Link] = isDegradation(event)
+		case event.Type.HasLink():
+			isCutOneWay[event.Link] = event.Type == trace.Cut && event.OneWay
+		}
+	}
+	return slices.Contains(slices.Concat(slices.Collect(maps.Values(isCutOneWay)), slices.Collect(maps.Values(isLossy))), true)
+}
+
 // limitToExternalPromises extends isExcused, which may be nil, by what docs/external-relays.md does not promise.
 // The model of an external relay announces nothing to its own observer.
 func limitToExternalPromises(timeline *trace.Trace, isExcused func(check.Violation) bool) func(check.Violation) bool {
@@ -105,7 +128,7 @@ func limitToExternalPromises(timeline *trace.Trace, isExcused func(check.Violati
 		skippedKinds = []check.Kind{check.Missing, check.FalseEnd, check.ExcessRestart}
 	}
 	return func(violation check.Violation) bool {
-		return strings.HasPrefix(violation.Relay, externalPrefix) || slices.Contains(skippedKinds, violation.Kind) ||
+		return strings.HasPrefix(violation.Relay, externalPrefix) || slices.Contains(skippedKinds, violation.Kind) && isNearFault(timeline, violation.Time) ||
 			isExcused != nil && isExcused(violation)
 	}
 }
