@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -137,9 +140,30 @@ func findOverloadFailure(family string, seeds ...uint64) error {
 	return findFirstFailure(func(index uint64) Schedule { return families[family](seeds[index]) }, len(seeds))
 }
 
-// These seeds have starts that are late by seconds beyond overloadRecoveryMS, so only a fix makes all of them pass.
+// findLateStarts runs a batch, and returns its starts that are late beyond overloadRecoveryMS. Any other violation fails the test.
+func findLateStarts(t *testing.T, generate func(index uint64) Schedule, count, maxFailureCount int) (lateStarts error) {
+	for _, indexes := range runBatch(generate, count, maxFailureCount).failingSeeds {
+		for _, index := range indexes {
+			schedule := generate(index)
+			violations := Run(schedule, Options{}).Violations
+			for _, violation := range violations {
+				require.Equal(t, check.Missing, violation.Kind, "seed %d: %v", schedule.Seed, violation)
+			}
+			lateStarts = errors.Join(lateStarts, fmt.Errorf("seed %d: %v", schedule.Seed, violations[0]))
+		}
+	}
+	return lateStarts
+}
+
+func TestSevereOverloadCausesNoWrongAnswer(t *testing.T) {
+	const count = 32
+	t.Log("late starts:", findLateStarts(t, families["severe-overload"], count, count))
+}
+
+// About one seed in 40 fails. The search begins with some that have, and is long enough for any change of the core that is no fix.
 func TestSevereOverloadOnlyDelaysStarts(t *testing.T) {
-	testsupport.ExpectFailure(t, findOverloadFailure("severe-overload", 8, 14, 31, 82))
+	const firstSeed, count = 82, 400
+	testsupport.ExpectFailure(t, findLateStarts(t, func(index uint64) Schedule { return families["severe-overload"](firstSeed + index) }, count, 1))
 }
 
 func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
