@@ -48,6 +48,7 @@ func TestPreviousRelayEndsAndRenewsNamesUntilTheNextHasRepeatedThem(t *testing.T
 		relay.send(previousStream, encodeEnded("left", firstID), encodeEnded("lost"), encodeEnded("replaced"), encodeActive("replaced", secondID))
 		assert.Equal(t, []Event{{"left", false, firstID}}, events.takeItems())
 		relay.send(stream, encodeActive("replaced", secondID))
+		advanceTime(time.Second) // The start needs a lease from after the end.
 		assert.Equal(t, []Event{{"replaced", false, firstID}, {"replaced", true, secondID}}, events.takeItems())
 		advanceTime(leaseDuration)
 		assert.Equal(t, []Event{{"lost", false, firstID}}, events.takeItems())

@@ -45,17 +45,15 @@ func (l *originLease) listHeardTimes() []time.Time {
 	return slices.AppendSeq(slices.AppendSeq([]time.Time{l.heardAt}, maps.Values(l.exceptions)), maps.Values(l.nextExceptions))
 }
 
-// heldStart is a publication that a relay announces, but whose publisher may have left before endTime.
+// heldStart is a publication that a relay announces, but whose publisher may have left before the last end of its name.
 // A relay proves a publisher after its own ends only, and may still announce one that another has ended.
-type heldStart struct {
-	entry
-	endTime time.Time
-}
+type heldStart struct{ entry }
 
-// isProven reports whether the publisher has a lease from after the end.
-func (h *heldStart) isProven() bool {
-	heardAt := h.source.getHeardAt(h.entry)
-	return heardAt.After(h.endTime) && time.Since(heardAt) < leaseDuration
+// isProvenLocked reports whether the publisher of next has a lease from after the last end of name.
+func (v *view) isProvenLocked(name string, next entry) bool {
+	lost, _ := v.lostEnds.getValue(publicationKey{name: name})
+	heardAt := next.source.getHeardAt(next)
+	return heardAt.After(lost.endTime) && time.Since(heardAt) < leaseDuration
 }
 
 // holdStartLocked reports whether a start must wait, and then arranges for its release.
@@ -65,34 +63,49 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 	if !wasLost || lost.reporter == source.session {
 		return false
 	}
-	held := &heldStart{next, lost.endTime}
+	held := &heldStart{next}
 	isNewer := next.publicationID > lost.maxPublicationID
-	if isNewer && held.isProven() { // An older one waits for the next report, which a takeover may precede.
+	if isNewer && v.isProvenLocked(name, next) { // An older one waits for the next report, which a takeover may precede.
 		return false
 	}
 	if source.leases == nil {
-		// Without leases, the proof is that the relay has neither ended the publication in time nor failed.
-		// That takes 8 s, which a newer publication does not wait.
-		delay := time.Until(lost.endTime.Add(staleLimit))
-		if delay <= 0 || isNewer {
+		if isNewer || time.Since(lost.endTime) >= staleLimit {
 			return false
 		}
-		time.AfterFunc(delay+silenceDetectionTime, func() {
-			v.changeEntries(func() {
-				if source.heldStarts[name] == held {
-					v.releaseStartLocked(name, held)
-				}
-			})
-		})
+		defer v.releaseUnleasedStartLocked(name, held)
 	}
 	source.heldStarts[name] = held
 	return true
 }
 
+// releaseUnleasedStartLocked waits for the only proof that a stream without leases gives: that its relay has neither
+// ended the publication in time nor failed. That takes 8 s from the last end of name, which a newer publication does not wait.
+func (v *view) releaseUnleasedStartLocked(name string, held *heldStart) {
+	if held.source.heldStarts[name] != held {
+		return
+	}
+	lost, _ := v.lostEnds.getValue(publicationKey{name: name})
+	if delay := time.Until(lost.endTime.Add(staleLimit + silenceDetectionTime)); delay > 0 {
+		time.AfterFunc(delay, func() { v.changeEntries(func() { v.releaseUnleasedStartLocked(name, held) }) })
+	} else {
+		v.releaseStartLocked(name, held)
+	}
+}
+
 func (v *view) releaseStartLocked(name string, held *heldStart) {
 	delete(held.source.heldStarts, name)
 	if !held.source.isReplaced() && !v.client.tombstones.hasKey(publicationKey{name, held.publicationID}) {
-		v.showEntryLocked(name, held.entry)
+		v.startEntryLocked(name, held.entry)
+	}
+}
+
+// startEntryLocked shows next, unless it must first end another broadcast. Both publishers may have left by then, so it needs a later lease.
+func (v *view) startEntryLocked(name string, next entry) {
+	if current, isShown := v.entries[name]; isShown && !current.isSameBroadcast(next) && next.source.leases != nil {
+		v.removeEntryLocked(name, nil)
+		next.source.heldStarts[name] = &heldStart{next}
+	} else {
+		v.showEntryLocked(name, next)
 	}
 }
 
@@ -109,7 +122,7 @@ func (v *view) applyLeasesLocked(source *announceStream, leases []moqclient.Leas
 		source.leases[lease.OriginID].applyLease(lease)
 	}
 	for name, held := range source.heldStarts {
-		if held.isProven() {
+		if v.isProvenLocked(name, held.entry) {
 			v.releaseStartLocked(name, held)
 		}
 	}
@@ -162,7 +175,7 @@ func (v *view) expireLeasesLocked(source *announceStream) {
 	for name, current := range v.entries {
 		if current.source == source && now.Sub(source.getHeardAt(current)) >= leaseDuration {
 			v.removeEntryLocked(name, nil)
-			source.heldStarts[name] = &heldStart{current, now}
+			source.heldStarts[name] = &heldStart{current}
 		}
 	}
 }

@@ -158,3 +158,44 @@ func TestBacklogOfLeaseReportsCausesFewWatchHandlerCalls(t *testing.T) {
 		assert.Less(t, callCount.Load(), int64(reportCount/10))
 	})
 }
+
+// The next relay has missed the takeover, and its standby crashes while the client still shows the winner.
+func TestWatchStartsNoHeldPublicationOnEvidenceFromBeforeALaterEnd(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID), encodeEnded("a"), encodeActive("a", secondID))
+		require.Len(t, events.takeItems(), 3)
+		advanceTime(2 * time.Second)
+
+		relay.restartAfter(0)
+		stream := relay.acceptLeasedStream(time.Now())
+		stream.isStalled.Store(true)
+		relay.send(stream, encodeActive("a", firstID))
+		for len(events.takeItems()) == 0 {
+			advanceTime(100 * time.Millisecond)
+		}
+		stream.isStalled.Store(false)
+		advanceTime(time.Minute)
+		assert.Empty(t, events.takeItems())
+	})
+}
+
+// The next relay announces another publication, so the client itself ends the name.
+func TestWatchReplacesAPublicationOnlyOnEvidenceFromAfterItsEnd(t *testing.T) {
+	for hasPublisherLeft, expected := range map[bool][]Event{false: {{"a", false, firstID}, {"a", true, secondID}}, true: {{"a", false, firstID}}} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			events := relay.startWatch("")
+			relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
+			require.Len(t, events.takeItems(), 1)
+
+			relay.restartAfter(0)
+			var silenceTime time.Time
+			if hasPublisherLeft {
+				silenceTime = time.Now()
+			}
+			relay.send(relay.acceptLeasedStream(silenceTime), encodeActive("a", secondID))
+			advanceTime(time.Second)
+			assert.Equal(t, expected, events.takeItems())
+		})
+	}
+}

@@ -228,7 +228,7 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 				v.removeEntryLocked(name, source.reporter)
 			}
 		case isSame || !v.holdStartLocked(name, next):
-			v.showEntryLocked(name, next)
+			v.startEntryLocked(name, next)
 		}
 	}
 }
