@@ -213,7 +213,7 @@ func (o *observer) readAnnouncements() {
 			case message.Active:
 				o.recordObservation(history.Active, broadcast)
 				o.checkStart(publicationKey{int(broadcast), message.Hops[0]})
-				o.recordStart(publicationKey{int(broadcast), message.Hops[0]}, message.Hops[1:])
+				o.recordStart(publicationKey{int(broadcast), message.Hops[0]})
 			default:
 				o.checkEnd(int(broadcast))
 				o.checkMove(string(message.Suffix))

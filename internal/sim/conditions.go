@@ -30,8 +30,7 @@ func listConditions() []condition {
 	return []condition{
 		{name: "one-way-cut", kinds: []check.Kind{check.Stale}, addEvents: (*simulation).addOneWayCutEvidence},
 		{name: "flapping", kinds: []check.Kind{check.ExcessRestart}, addEvents: (*simulation).addFlaps},
-		{name: "distant-standby", kinds: []check.Kind{check.ExcessRestart}, isExcused: (*simulation).isTakeoverByDistantStandby},
-		{name: "one-step-takeover", kinds: []check.Kind{check.NameReappearance}, isExcused: (*simulation).isOneStepTakeover},
+		{name: "release-takeover", kinds: []check.Kind{check.NameReappearance}, isExcused: (*simulation).isTakeoverAtRelease},
 	}
 }
 
@@ -124,19 +123,10 @@ func (*simulation) addOneWayCutEvidence(timeline *trace.Trace) {
 	}
 }
 
-// isOneStepTakeover reports whether the observer read a start together with the preceding end, so that the name was never absent.
-func (s *simulation) isOneStepTakeover(start check.Violation) bool {
-	return slices.ContainsFunc(s.History.Observations[s.schedule.FindRelay(start.Relay)], func(observation history.Observation) bool {
-		return observation.Type == history.Ended && observation.Time <= start.Time && start.Time-observation.Time <= maxReadDelay &&
-			observation.Broadcasts[0] == s.broadcastByName[start.Name]
-	})
-}
-
-// isTakeoverByDistantStandby reports whether the relay had announced an older publication only after a wait
-// for as long as promise 2 allows, and the evidence of the newer one needs nearly all of that time.
-func (s *simulation) isTakeoverByDistantStandby(restart check.Violation) bool {
-	return slices.ContainsFunc(s.distantTakeovers, func(takeover check.Violation) bool {
-		return takeover.Relay == restart.Relay && takeover.Name == restart.Name && takeover.Time == restart.Time
+// isTakeoverAtRelease reports whether a relay of an earlier version has ended and started a name in one step. That is its own defect.
+func (s *simulation) isTakeoverAtRelease(start check.Violation) bool {
+	return slices.ContainsFunc(s.releaseTakeovers, func(takeover check.Violation) bool {
+		return takeover.Relay == start.Relay && takeover.Name == start.Name && takeover.Time == start.Time
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // addNamedPaths adds the relays and links of paths such as "a-B-c". An upper-case name is an external relay.
@@ -137,12 +136,12 @@ func TestSchedulesWithExternalRelays(t *testing.T) {
 }
 
 // Each border counts the restarts that it sees, and an external relay with two routes hides some.
-func TestKnownIssueBordersCountTheRestartsOfAForeignNameDifferently(t *testing.T) {
+func TestBordersThatCountRestartsDifferentlyWithinAGapCauseOneRestart(t *testing.T) {
 	var violations []error
 	for _, seed := range []uint64{233, 2004, 3139, 6481, 6547, 7618} {
 		for _, violation := range Run(generateExternalRestarts(seed), Options{}).Violations {
 			violations = append(violations, fmt.Errorf("seed %d: %v", seed, violation))
 		}
 	}
-	testsupport.ExpectFailure(t, errors.Join(violations...))
+	assert.NoError(t, errors.Join(violations...))
 }

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
 // The lab's checker sees names only, so a live publisher would excuse a dead one of
@@ -119,31 +119,17 @@ type previousAnnouncement struct {
 	id       uint64
 	endedAt  time.Duration
 	absentAt time.Duration // The last end before the latest start that was no takeover in one step.
-	wasLate  bool          // The name had been absent for as long as a relay waits for a newer standby.
 }
 
-// recordStart records the takeovers that the condition on distant standbys covers.
-func (o *observer) recordStart(key publicationKey, hops []uint64) {
-	// distantRoundTrip leaves too little of timing.StandbyTimeout for a period of pings and a retransmission.
-	const distantRoundTrip = 2 * time.Second
+// recordStart also records the takeovers that an earlier version has done in one step.
+func (o *observer) recordStart(key publicationKey) {
 	s, previous := o.process.simulation, &o.previous[key.name]
-	if started := s.publications[key]; started != nil && previous.wasLate && key.id > previous.id &&
-		started.publishers[0].roundTrip+2*s.sumLinkDelays(hops) >= distantRoundTrip {
-		s.distantTakeovers = append(s.distantTakeovers, check.Violation{Relay: o.process.name, Name: string(s.names[key.name]), Time: s.now})
+	if o.process.build != trace.NewBuild && previous.id != 0 && s.now-previous.endedAt <= maxReadDelay {
+		s.releaseTakeovers = append(s.releaseTakeovers, check.Violation{Relay: o.process.name, Name: string(s.names[key.name]), Time: s.now})
 	}
-	if s.now-previous.endedAt > 2*maxReadDelay {
+	if previous.id = key.id; s.now-previous.endedAt > 2*maxReadDelay {
 		previous.absentAt = previous.endedAt
 	}
-	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= timing.StandbyTimeout-2*maxReadDelay
-}
-
-func (s *simulation) sumLinkDelays(hops []uint64) (sum time.Duration) {
-	for _, link := range s.schedule.Links {
-		if a, b := slices.Index(hops, s.relays[link.A].id), slices.Index(hops, s.relays[link.B].id); a >= 0 && b >= 0 && (a == b+1 || b == a+1) {
-			sum += link.Delay
-		}
-	}
-	return sum
 }
 
 func (o *observer) checkEnd(name int) {

@@ -35,9 +35,8 @@ func TestRecordedSchedulesOfKnownIssues(t *testing.T) {
 	runRecordedSchedules(t, "open", 3000, func(t *testing.T, violation error) { testsupport.ExpectFailure(t, violation) })
 }
 
-// The name is never absent before such a start, and ends in time after it.
-func TestTakeoverAfterBothDeparturesIsOneStep(t *testing.T) {
-	require.NoError(t, findFailingSeed(t, "conditions/one-step-takeover", 500))
+func TestTakeoverStartsNoNameAfterBothDepartures(t *testing.T) {
+	require.NoError(t, findFailingSeed(t, "recorded/takeover-before-both-departures", 500))
 }
 
 // A client ends its name before a relay's gate, and that end is delayed. The origin's gate is earlier, much later, or absent.

@@ -111,7 +111,7 @@ type simulation struct {
 	hasCostlyNames     bool
 	hasDefaultDrain    bool
 	hasRelease04       bool
-	distantTakeovers   []check.Violation // Their relays, names and times.
+	releaseTakeovers   []check.Violation // Their relays, names and times.
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay

@@ -16,7 +16,7 @@ func TestReroutesDoNotPostponeATakeover(t *testing.T) {
 		}
 		runScript(t, s.build(30000), func(o outcome) {
 			o.requireTransitions("x", 3, 3, "N")
-			require.Less(o, o.getTransitions("N", "x")[2], 12*time.Second)
+			require.Less(o, o.getTransitions("N", "x")[1], 12*time.Second, "the end; the checker judges the gap that follows")
 		})
 	}
 }

@@ -72,7 +72,7 @@ func TestLateStandbyIsAnnouncedOnlyIfHeardAfterItsOwnEnd(t *testing.T) {
 		require.True(t, second.IsAnnounced())
 		newest := addContender(m, 2)
 		advanceWithStamps(m, timing.TakeoverDelay-timing.Tick, oldest, second, newest)
-		advanceWithStamps(m, timing.Tick, oldest, newest)
+		advanceWithStamps(m, 3*timing.Tick, oldest, newest)
 		require.True(t, newest.IsAnnounced())
 		if wasHeardAfterEnd {
 			second.SendStamp()

@@ -12,7 +12,7 @@ type Change uint8
 const (
 	// StartPublish is the first start of a publication.
 	StartPublish Change = iota
-	// StartTakeover follows EndTakeover in the same step.
+	// StartTakeover is the start of the publication that caused the preceding EndTakeover.
 	StartTakeover
 	// StartFailover is the start of a standby, after the end of a newer publication.
 	StartFailover
@@ -51,9 +51,9 @@ func (a *Announcer) SetObserver(observer ChangeObserver) { a.observer = observer
 func (a *Announcer) ReportAllChanges(isEnabled bool) { a.reportsAllChanges = isEnabled }
 
 // reportStart precedes announcePublication.
-func (a *Announcer) reportStart(p *claims.Publication, isTakeover bool) {
+func (a *Announcer) reportStart(p *claims.Publication) {
 	if a.lastStartID = p.ID; a.reportsAllChanges {
-		a.observer.HandleChange(classifyStart(p, isTakeover), p, nil)
+		a.observer.HandleChange(a.classifyStart(p), p, nil)
 	}
 }
 
@@ -63,8 +63,8 @@ func (a *Announcer) TakeLastStartID() (id uint64) {
 	return id
 }
 
-func classifyStart(p *claims.Publication, isTakeover bool) Change {
-	if isTakeover {
+func (a *Announcer) classifyStart(p *claims.Publication) Change {
+	if a.takeovers.Contains(p.Index) {
 		return StartTakeover
 	}
 	for sibling := range p.IterateSiblings() {

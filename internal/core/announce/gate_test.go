@@ -70,7 +70,7 @@ func TestStartNeedsEvidenceFromAfterTheWriteOfItsEnd(t *testing.T) {
 	}
 }
 
-func TestEachEndOfALargeTakeoverIsFollowedByItsStart(t *testing.T) {
+func TestSlowWatcherGetsOneRestartPerNameOfALargeTakeover(t *testing.T) {
 	m := nodetest.NewPath(t, 3, false)
 	first, edge, second, names := m.Relays[0], m.Relays[1], m.Relays[2], nodetest.GenerateNames(0, 2000)
 	watcher := edge.AddWatcher("")
@@ -81,12 +81,15 @@ func TestEachEndOfALargeTakeoverIsFollowedByItsStart(t *testing.T) {
 	m.AdvanceTime(time.Second)
 	first.Session.Close()
 	second.Unpublish(names[1000])
-	events := watcher.ReadEvents()
-	require.ElementsMatch(t, []string{"-other", "-" + names[1000]}, events[:2], "ends precede restarts")
-	require.Len(t, events, 2*len(names))
-	for index := 2; index < len(events); index += 2 {
-		require.Equal(t, "-"+events[index+1][1:], events[index])
+	expectedEnds, expectedStarts := []string{"-other"}, []string{}
+	for index, name := range names {
+		if expectedEnds = append(expectedEnds, "-"+name); index != 1000 {
+			expectedStarts = append(expectedStarts, "+"+name)
+		}
 	}
+	events := readEventsFor(m, watcher, time.Second)
+	require.ElementsMatch(t, expectedEnds, events[:len(expectedEnds)])
+	require.ElementsMatch(t, expectedStarts, events[len(expectedEnds):])
 }
 
 func TestRepeatedStallsDoNotHideAStandby(t *testing.T) {
@@ -134,19 +137,20 @@ func TestTakeoverWaitsForATableThatIsStillArriving(t *testing.T) {
 	require.Equal(t, newest.ID, watcher.Hops["x"][1])
 }
 
-func TestClaimInTheRoundOfAnEndIsATakeoverOnlyAtTheSameOrigin(t *testing.T) {
+func TestClaimInTheRoundOfAnEndNeedsLaterEvidence(t *testing.T) {
 	for _, isSameOrigin := range []bool{false, true} {
 		m := nodetest.NewPath(t, 3, false)
 		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
-		watcher, expected := edge.AddWatcher(""), []string{"-live"}
+		watcher := edge.AddWatcher("")
 		if isSameOrigin {
-			second, expected = first, append(expected, "+live")
+			second = first
 		}
 		first.Publish("live")
 		require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, time.Second+nodetest.Step))
 		first.Unpublish("live")
 		second.Publish("live")
-		require.Equal(t, expected, watcher.ReadEvents())
+		require.Equal(t, []string{"-live"}, watcher.ReadEvents())
+		require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 2*timing.Tick))
 	}
 }
 

@@ -14,7 +14,7 @@ func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced b
 		case current != nil:
 			publishers.HandleRole(p.ID, p.ID < current.ID)
 		case !wasAnnounced:
-		case a.getGate(p) == timing.Never: // It may start in the same step, on the evidence that it has.
+		case a.isTakeoverPending(first): // Other relays can announce either publication meanwhile, so both keep their leases.
 			publishers.HandleRemoteAbsence(p.ID)
 		default:
 			publishers.HandleAbsence(p.ID)
@@ -23,6 +23,15 @@ func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced b
 	if current != nil && current.IsLocal() && a.mayBeAbsentElsewhere(current) {
 		publishers.HandleRemoteAbsence(current.ID)
 	}
+}
+
+func (a *Announcer) isTakeoverPending(first *claims.Publication) bool {
+	for p := range first.IterateSiblings() {
+		if a.takeovers.Contains(p.Index) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeAbsentElsewhere reports whether a publication has just ended that other relays can have announced in place of current:

@@ -8,9 +8,10 @@ import (
 // A standby that could start first waits for a newer one, whose later takeover would cost a second restart.
 
 // isExpectedToStart reports whether older publications wait for p. A route that has outlasted its path does not count once p has ended here.
+// A reroute does not undo a takeover that has ended the name.
 func (a *Announcer) isExpectedToStart(p *claims.Publication, heardAt timing.Time) bool {
 	isLost := p.WasAnnounced() && heardAt < p.GetOwnGate() && !p.IsReachable()
-	return p.IsRouted() && !isLost || a.clock.Now < a.getRecoveryDeadline(heardAt)
+	return p.IsRouted() && !isLost || a.takeovers.Contains(p.Index) && !p.IsSilent() || a.clock.Now < a.getRecoveryDeadline(heardAt)
 }
 
 // getStandbyDeadline returns the time until which an older publication waits for newest.
@@ -31,8 +32,9 @@ func (a *Announcer) getRecoveryDeadline(heardAt timing.Time) timing.Time {
 }
 
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.
+// One that takes over needs no confirmation by then: if the older one started instead, it would take over again, for as long as its confirmations are that slow.
 func (a *Announcer) isOnlyLate(p *claims.Publication) bool {
 	heardAt := p.GetHeardAt()
-	isConfirmed := !p.IsSilent() && !p.IsUnconfirmed()
+	isConfirmed := !p.IsSilent() && !p.IsUnconfirmed() || a.takeovers.Contains(p.Index)
 	return p.IsRouted() && isConfirmed && a.isLeased(heardAt) && heardAt >= a.adjustGate(p.GetOwnGate())
 }

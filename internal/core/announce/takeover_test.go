@@ -43,68 +43,62 @@ func TestStandbyReplacesAnUnreachablePublicationEarlyAfterAMissedTakeover(t *tes
 	require.Equal(t, []string{"-live", "+live"}, runLossOfAnnouncedPublication(t, true, disconnectOrigin))
 }
 
-// The ends of other names show that departures are in transit, so the takeover waits for evidence from after its end.
-func TestTakeoverDuringAStormOfEndsStartsNoDepartedPublisher(t *testing.T) {
-	const delay = 200 * time.Millisecond
-	runTakeover := func(departureAt timing.Time) (events []string, firstEventAt timing.Time) {
-		m := nodetest.NewPath(t, 3, false)
-		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
-		edge.GetEndpoint(first).SetDelay(delay)
-		edge.GetEndpoint(second).SetDelay(delay)
-		watcher, others := edge.AddWatcher("live"), nodetest.GenerateNames(0, 100)
-		first.Publish("live/a")
-		edge.Publish(others...)
-		readEventsFor(m, watcher, timing.Lease)
-		second.Publish("live/a")
-		m.AdvanceTime(delay)
-		edge.Unpublish(others...)
-		for range timing.Lease / nodetest.Step {
-			if m.AdvanceTime(nodetest.Step); m.Now == departureAt {
-				first.Unpublish("live/a")
-				second.Unpublish("live/a")
-			}
-			if events = append(events, watcher.ReadEvents()...); len(events) > 0 && firstEventAt == 0 {
-				firstEventAt = m.Now
-			}
+// runTakeover returns the events at the relay with watcherIndex, while the third relay of a line takes over from the first.
+// Both publishers leave at departureAt.
+func runTakeover(t *testing.T, watcherIndex int, delay time.Duration, departureAt timing.Time, isSilent bool) (events []string, eventTimes []timing.Time) {
+	m := nodetest.NewPath(t, 3, false)
+	first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+	edge.GetEndpoint(first).SetDelay(delay)
+	edge.GetEndpoint(second).SetDelay(delay)
+	watcher := m.Relays[watcherIndex].AddWatcher("")
+	first.Publish("live")
+	readEventsFor(m, watcher, timing.Lease)
+	second.Publish("live")
+	for range 2 * timing.Lease / nodetest.Step {
+		if m.AdvanceTime(nodetest.Step); m.Now == departureAt && isSilent {
+			first.IsSilent, second.IsSilent = true, true
+		} else if m.Now == departureAt {
+			first.Unpublish("live")
+			second.Unpublish("live")
 		}
-		return events, firstEventAt
+		for _, event := range watcher.ReadEvents() {
+			events, eventTimes = append(events, event), append(eventTimes, m.Now)
+		}
 	}
-	events, endedAt := runTakeover(timing.Never)
-	require.Equal(t, []string{"-a", "+a"}, events)
-	events, _ = runTakeover(endedAt - delay/2)
-	require.Equal(t, []string{"-a"}, events)
+	return events, eventTimes
 }
 
-// Until its takeover the edge has the same input, whether or not both publishers have left 100 ms before.
-// It can avoid that start only by a gap in every takeover. The end must follow as soon as the news arrives.
-func TestTakeoverThatBothDeparturesOvertakeEndsAtOnce(t *testing.T) {
+// Until its takeover a relay has the same input, whether or not both publishers have just left.
+func TestTakeoverStartsNoNameWhosePublishersLeftBeforeItsEnd(t *testing.T) {
 	const delay = 200 * time.Millisecond
-	runTakeover := func(departureAt timing.Time) (eventTimes []timing.Time) {
-		m := nodetest.NewPath(t, 3, false)
-		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
-		edge.GetEndpoint(first).SetDelay(delay)
-		edge.GetEndpoint(second).SetDelay(delay)
-		watcher := edge.AddWatcher("")
-		first.Publish("live")
-		readEventsFor(m, watcher, timing.Lease)
-		second.Publish("live")
-		for range timing.Lease / nodetest.Step {
-			if m.AdvanceTime(nodetest.Step); m.Now == departureAt {
-				first.Unpublish("live")
-				second.Unpublish("live")
-			}
-			for range watcher.ReadEvents() {
-				eventTimes = append(eventTimes, m.Now)
-			}
+	for watcherIndex := range 3 {
+		events, eventTimes := runTakeover(t, watcherIndex, delay, timing.Never, false)
+		require.Equal(t, []string{"-live", "+live"}, events)
+		roundTrip := 2 * delay * time.Duration(2-watcherIndex)
+		require.LessOrEqual(t, eventTimes[1]-eventTimes[0], roundTrip+timing.Tick, "the gap at relay %d", watcherIndex)
+		for _, isSilent := range []bool{false, true} {
+			events, _ = runTakeover(t, watcherIndex, delay, eventTimes[0]-nodetest.Step, isSilent)
+			require.Equal(t, []string{"-live"}, events, "watcherIndex %d, isSilent %t", watcherIndex, isSilent)
 		}
-		return eventTimes
 	}
-	restart := runTakeover(timing.Never)
-	require.Equal(t, []timing.Time{restart[0], restart[0]}, restart)
-	eventTimes := runTakeover(restart[0] - delay/2)
-	require.Len(t, eventTimes, 3)
-	require.Equal(t, restart, eventTimes[:2])
-	require.LessOrEqual(t, eventTimes[2], restart[0]+delay/2+nodetest.Step)
+}
+
+func TestSubscriptionsGetTheReplacedPublicationDuringTheGapOfATakeover(t *testing.T) {
+	m, name := nodetest.NewPath(t, 2, false), []byte("live")
+	edge, distant := m.Relays[0], m.Relays[1]
+	edge.GetEndpoint(distant).SetDelay(nodetest.Step)
+	edge.Publish("live")
+	m.AdvanceTime(time.Second)
+	distant.Publish("live")
+	m.AdvanceUntil(time.Second, "the gap", func() bool { return edge.FindAnnounced("live") == nil })
+	served := edge.Announcer.FindServed(name)
+	require.Equal(t, edge.ID, served.GetOriginID())
+	require.True(t, edge.Announcer.FindPublication(name, served.ID).IsAnnounced)
+	m.AdvanceUntil(time.Second, "the start", func() bool { return edge.FindAnnounced("live") != nil })
+	require.Equal(t, distant.ID, edge.Announcer.FindServed(name).GetOriginID())
+	distant.Unpublish("live")
+	m.AdvanceTime(nodetest.Step)
+	require.Nil(t, edge.Announcer.FindServed(name))
 }
 
 // The move precedes the draining relay's first message about its drain, which a long drain-timeout delays.
@@ -117,9 +111,9 @@ func TestMoveOfAPublisherHasNoGapWithAWrongWallClock(t *testing.T) {
 			next.RestartWithClockStep(offset)
 			m.AddLink(0, 1, isV1).SetDelay(50 * time.Millisecond)
 			m.AddLink(1, 2, isV1).SetDelay(50 * time.Millisecond)
-			draining.Publish("live")
+			draining.AddAuthenticatedPublisher("alice", movingHopID).Publish("live")
 			m.AdvanceTime(10 * time.Second)
-			next.Publish("live")
+			next.AddAuthenticatedPublisher("alice", movingHopID).Publish("live")
 			for range timing.Lease / nodetest.Step {
 				m.AdvanceTime(nodetest.Step)
 				for index, r := range m.Relays {

@@ -40,10 +40,6 @@ type Watcher struct {
 	faultEnds, cleanEnds endQueue // They precede all starts.
 	starts               []uint32
 	queued               indexSet // The members of starts and heldStarts.
-	// restarts are takeovers, whose Ended and Active are output together. They follow the ends, and take turns with the starts.
-	restarts      []uint32
-	restarting    indexSet // The members of restarts for which the subscriber still has the replaced publication.
-	isRestartTurn bool
 
 	// A scan continues at nextIndex for the empty prefix, and at nextName for any other. With isScanDue another follows it.
 	isScanning, isScanDue bool
@@ -108,12 +104,6 @@ func (w *Watcher) queueStart(index uint32) {
 	}
 }
 
-func (w *Watcher) queueRestart(index uint32) {
-	w.restarting.addIndex(index)
-	w.restarts = append(w.restarts, index)
-	w.wakeReader()
-}
-
 func (w *Watcher) requestScan() {
 	w.isScanDue = true
 	w.wakeReader()
@@ -147,10 +137,7 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 	defer func() { w.isAwake = false }()
 	skippedCount := 0
 	for limit += len(output); len(output) < limit && skippedCount < maxSkippedStarts; {
-		w.isRestartTurn = !w.isRestartTurn
 		switch {
-		case len(w.restarts) > 0 && (w.isRestartTurn || !w.HasQueuedStarts()):
-			output, w.restarts = w.appendRestart(output, w.restarts[0]), w.restarts[1:]
 		case w.IsScanning() && w.dequeuedStartCount >= maxStartsPerQuantum:
 			w.continueScan()
 		case len(w.starts) > 0:
@@ -160,11 +147,11 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 			}
 			w.queued.removeIndex(w.starts[0])
 			w.dequeuedStartCount++
-			if output, w.starts = w.appendStart(output, p, false), w.starts[1:]; len(output) == previousLength {
+			if output, w.starts = w.appendStart(output, p), w.starts[1:]; len(output) == previousLength {
 				skippedCount++
 			}
-		case !w.continueScan() && len(w.restarts) == 0:
-			w.restarts, w.starts = nil, nil
+		case !w.continueScan():
+			w.starts = nil
 			return output
 		}
 	}
@@ -223,16 +210,7 @@ func (w *Watcher) continueScan() bool {
 	return true
 }
 
-func (w *Watcher) appendRestart(output []byte, index uint32) []byte {
-	if !w.restarting.removeIndex(index) {
-		return output
-	}
-	p := w.announcer.table.GetPublication(index)
-	suffix, _ := v1.CutPrefix(p.GetName(), w.config.Prefix)
-	return w.appendStart(w.config.Encoder.AppendEnd(output, index, suffix, nil), p, true)
-}
-
-func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bool) []byte {
+func (w *Watcher) appendStart(output []byte, p *claims.Publication) []byte {
 	a := w.announcer
 	if p == nil || !p.IsAnnounced() {
 		return output
@@ -246,7 +224,7 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bo
 	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
 	case excluded != 0 && slices.Contains(chain, excluded):
 		w.excludeOrigin(p.GetOriginID())
-	case !isRestart && !w.hasPassedGate(p), a.isAwaitingRenewal(p):
+	case !w.hasPassedGate(p), a.isAwaitingRenewal(p):
 		w.holdStart(p.Index)
 	case w.active.addIndex(p.Index) || w.config.RepeatsStarts:
 		if suffix == "" {

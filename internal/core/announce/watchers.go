@@ -125,11 +125,6 @@ func (s *watchers) replaceInWatchers(p, twin *claims.Publication) {
 	s.addAnnounced(twin)
 	for group := range s.iterateGroups(p.GetName()) {
 		for _, w := range group.watchers {
-			if w.restarting.removeIndex(p.Index) {
-				group.encoder.MoveIndex(p.Index, twin.Index)
-				w.queueRestart(twin.Index)
-				continue
-			}
 			isStarted := w.active.removeIndex(p.Index)
 			if isStarted {
 				group.encoder.MoveIndex(p.Index, twin.Index)
@@ -151,22 +146,6 @@ func (a *Announcer) queueStart(p *claims.Publication) {
 	}
 }
 
-// queueRestart ends replaced and starts successor in one step.
-func (a *Announcer) queueRestart(replaced, successor *claims.Publication) {
-	a.removeAnnounced(replaced)
-	a.addAnnounced(successor)
-	for group := range a.iterateGroups(replaced.GetName()) {
-		for _, w := range group.watchers {
-			if w.active.removeIndex(replaced.Index) || w.restarting.removeIndex(replaced.Index) {
-				group.encoder.MoveIndex(replaced.Index, successor.Index)
-				w.queueRestart(successor.Index)
-			} else {
-				w.queueStart(successor.Index)
-			}
-		}
-	}
-}
-
 func (a *Announcer) queueEnd(p *claims.Publication) {
 	a.removeAnnounced(p)
 	if a.hops = a.hops[:0]; p.IsEnded() {
@@ -175,9 +154,6 @@ func (a *Announcer) queueEnd(p *claims.Publication) {
 	for group, suffix := range a.iterateGroups(p.GetName()) {
 		var encoded []byte
 		for _, w := range group.watchers {
-			if len(w.restarts) > 0 && w.restarting.removeIndex(p.Index) { // The subscriber has the replaced publication.
-				w.queueEnd(group.encodeEnd(p.Index, suffix, nil), true)
-			}
 			if !w.active.removeIndex(p.Index) {
 				continue
 			}
@@ -249,7 +225,7 @@ func (a *Announcer) AddWatcher(config WatcherConfig) *Watcher {
 		a.rootGroups = a.groups[""]
 	}
 	// With a dense set queued, one start would grow that of every blocked watcher to the table's size at once.
-	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), queued: newSparseSet(), restarting: newSparseSet()}
+	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), queued: newSparseSet()}
 	if config.Prefix != "" {
 		w.active = newSparseSet()
 	}

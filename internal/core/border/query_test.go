@@ -67,7 +67,7 @@ func TestTableQueryShowsAnotherPublisher(t *testing.T) {
 	for _, successorID := range []uint64{publisherID - 1, publisherID + 1} {
 		f := newFixture(t)
 		f.startNames(foreignHops, tableNames...)
-		f.advanceTime(2*timing.Tick, f.offerNames([]uint64{successorID, externalID}, tableNames...))
+		f.advanceTime(confirmationAge+3*timing.Tick, f.offerNames([]uint64{successorID, externalID}, tableNames...))
 		assert.Equal(t, successorID, f.relay.FindAnnounced(tableNames[0]).ID)
 	}
 }
@@ -96,7 +96,7 @@ func TestEndOnAQueryShowsARestartInAnyOrderOfTheStreams(t *testing.T) {
 		for _, hops := range messages[earlierCount:] {
 			f.announceNames(hops, "x")
 		}
-		f.advanceTime(time.Second, f.offerNames(rerouted, "x"))
+		f.advanceTime(confirmationAge+time.Second, f.offerNames(rerouted, "x"))
 		assert.EqualValues(t, publisherID+v1.GenerationStride, f.relay.FindAnnounced("x").ID, "after %d messages", earlierCount)
 	}
 }
@@ -112,6 +112,7 @@ func TestQueryThatOvertakesTheAnnouncementOfItsRouteCountsNoRestart(t *testing.T
 		f.advanceTime(2*timing.Tick, f.offerNames(hops, "x"))
 		f.announceNames(nil, "x")
 		f.startNames(hops, "x")
+		f.advanceTime(confirmationAge, f.offerNames(hops, "x")) // The start needs evidence from after the end.
 		assert.Equal(t, hops[0], f.relay.FindAnnounced("x").ID, name)
 	}
 }
@@ -130,6 +131,7 @@ func TestBorderAdoptsTheGenerationOfAnotherBorder(t *testing.T) {
 		first.announceNames(foreignHops, "x")
 		first.advanceTime(3*time.Second, answerBoth)
 	}
+	first.advanceTime(2*confirmationAge, answerBoth) // The takeover at second needs evidence from after its end.
 	announced := second.relay.FindAnnounced("x")
 	require.EqualValues(t, publisherID+v1.GenerationStride, announced.ID)
 	assert.True(t, announced.HasExternalNextHop())

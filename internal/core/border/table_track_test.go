@@ -142,5 +142,7 @@ func TestRestartIsTimelyAfterAForeignRouteHasMovedIntoTheMesh(t *testing.T) {
 	f.announceNames(nil, "x")
 	f.announceNames(hops, "x")
 	f.advanceTime(2*timing.Tick, answerRequests)
+	require.Nil(t, f.relay.FindAnnounced("x"))
+	f.advanceTime(confirmationAge+timing.Tick, answerRequests) // The start needs evidence from after that end.
 	require.Equal(t, hops[0], f.relay.FindAnnounced("x").ID)
 }

@@ -15,8 +15,6 @@ import (
 type oldMembers struct {
 	maxID     uint64
 	learnedAt timing.Time
-	// hasReturned is set if their live set had a stamp before. Otherwise its process may have just started.
-	hasReturned bool
 }
 
 func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
@@ -26,7 +24,7 @@ func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
 	if !o.isReceivingOldMembers() {
 		o.oldMembers.maxID = 0
 	}
-	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now, set.GetHeardAt(chain.MaxHops) > timing.Never}
+	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now}
 }
 
 // findMemberAge returns about how long ago id has joined a live set, or at least lease.MaxMemberAge.
@@ -52,9 +50,6 @@ func (p *Publication) HasBecomeReachable() bool {
 	hasOutlastedRoute := p.HasUniqueID() && o.listedAt < o.lostAt && !o.table.isFresh(o.listedAt)
 	return hasOutlastedRoute || p.ID <= o.oldMembers.maxID && (o.isReceivingOldMembers() || p.LacksNewerClaims())
 }
-
-// HasOriginReturned reports whether the cause of HasBecomeReachable is known to be a partition.
-func (p *Publication) HasOriginReturned() bool { return p.origin.oldMembers.hasReturned }
 
 // IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
 func (p *Publication) IsReachable() bool { return p.IsRouted() && p.origin.tree.IsReachable() }

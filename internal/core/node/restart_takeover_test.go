@@ -10,7 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-func TestPublisherTakesOverWithoutAGapAfterADrainAndARestart(t *testing.T) {
+func TestPublisherReturnsWithoutAGapAfterADrainAndARestart(t *testing.T) {
 	for _, reconnectionDelay := range []time.Duration{0, time.Second} {
 		t.Run(reconnectionDelay.String(), func(t *testing.T) { runDrainAndRestart(t, reconnectionDelay) })
 	}
@@ -23,7 +23,7 @@ func runDrainAndRestart(t *testing.T, reconnectionDelay time.Duration) {
 		m.AddLink(index, (index+1)%relayCount, false).SetDelay(delay)
 	}
 	origin := m.Relays[0]
-	origin.Publish("x")
+	origin.AddAuthenticatedPublisher("alice", 7).Publish("x")
 	m.AdvanceTime(10 * time.Second)
 	origin.Table.HandOverRoutes()
 	m.AdvanceTime(2000 * time.Millisecond)
@@ -34,7 +34,7 @@ func runDrainAndRestart(t *testing.T, reconnectionDelay time.Duration) {
 	origin.Restart()
 	for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += nodetest.Step {
 		if elapsed == reconnectionDelay {
-			origin.Publish("x")
+			origin.AddAuthenticatedPublisher("alice", 7).Publish("x")
 		}
 		if elapsed == 4*delay {
 			for _, index := range neighborIndexes {

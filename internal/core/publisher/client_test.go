@@ -109,7 +109,7 @@ func (c *scriptedClient) establishNames(names ...string) {
 func (c *scriptedClient) addPrimary(names ...string) {
 	c.edge.Publish(names...)
 	c.advanceTime(timing.Lease)
-	c.events = nil
+	c.events, c.prefixes = nil, nil
 }
 
 // setPathDelay takes effect with a new session, which measures the delay.

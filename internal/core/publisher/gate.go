@@ -36,8 +36,11 @@ type outages struct {
 // HandleAbsence records that subscribers here have lost the name of a publication.
 func (r *Registry) HandleAbsence(id uint64) {
 	if p := r.publications[id]; p != nil {
-		p.isStandby = false
-		p.applyGate(statusWithheld)
+		if p.isStandby = false; p.status == statusHeld { // It gets no further evidence already, and a relay of 7e914c8 withdraws a silent claim.
+			p.applyGate(statusHeld)
+		} else {
+			p.applyGate(statusWithheld)
+		}
 	}
 }
 
@@ -148,7 +151,7 @@ func (s *Session) findStartGate(name []byte, records []Record) timing.Time {
 		nameGate = timing.Never
 	}
 	for _, record := range records {
-		if record.IsAnnounced || record.Gate == now { // The name restarts in one step, and is never absent.
+		if record.IsAnnounced { // A move passes no gate, and a takeover gets one when it ends the name.
 			return sessionGate
 		}
 		nameGate = max(nameGate, record.Gate)
@@ -191,6 +194,9 @@ func (p *Publication) setStatus(newStatus status) {
 		s.slowUntil = p.slowUntil
 	}
 	if newStatus == statusHeld {
+		if p.status != statusHeld {
+			p.heldEvidenceAt = s.pinged.heardAt
+		}
 		if s.heldCount == 0 {
 			s.held, s.heldAt = s.pinged, s.registry.clock.Now
 		}
@@ -201,6 +207,17 @@ func (p *Publication) setStatus(newStatus status) {
 	}
 	p.status = newStatus
 	p.queueChange()
+}
+
+// advanceHeldEvidence follows the oldest hold that remains, so that holds which overlap do not add up.
+func (s *Session) advanceHeldEvidence() {
+	heardAt := timing.Infinity
+	for _, p := range s.publications {
+		if p.status == statusHeld {
+			heardAt = min(heardAt, p.heldEvidenceAt)
+		}
+	}
+	s.held.heardAt = max(s.held.heardAt, heardAt)
 }
 
 // applyHoldTimeout lets pings count again while a renewal can still reach the most distant relay, where evidence is a round trip older.

@@ -72,13 +72,15 @@ func TestUnusedNameOfAnIdleSessionNeedsNoRequestAfterManyEnds(t *testing.T) {
 	require.Less(t, len(c.prefixes), 10, "only the archive's false positives need a request")
 }
 
-func TestNameThatEndsAndStartsInOneBatchRestartsBeforeItsConfirmation(t *testing.T) {
+func TestNameThatEndsAndStartsInOneBatchRestartsAfterItsConfirmation(t *testing.T) {
 	runClients(t, func(t *testing.T, c *scriptedClient) {
 		c.endNames("kept")
 		c.startNames("kept")
 		c.advanceTime(timing.Tick)
-		require.Equal(t, []string{"-kept", "+kept"}, c.events)
+		require.Equal(t, []string{"-kept"}, c.events)
 		require.Len(t, c.requests, 1)
+		c.advanceTime(2 * timing.Tick)
+		require.Equal(t, []string{"-kept", "+kept"}, c.events)
 	})
 }
 

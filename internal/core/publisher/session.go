@@ -59,6 +59,8 @@ type Publication struct {
 	status    status
 	// slowUntil is the evidence from which a publication in statusWithheld is no longer lease.Slow.
 	slowUntil timing.Time
+	// heldEvidenceAt is the latest evidence that a publication in statusHeld may get.
+	heldEvidenceAt timing.Time
 	// isGated is set while a relay may be waiting to start the publication, and its client has not confirmed it.
 	isGated bool
 	// isStandby is set while a newer publication of the name is announced here.
@@ -100,7 +102,6 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 		return ErrDuplicate
 	}
 	isGated := s.findStartGate(name, records) > s.echoedAt
-	hasJustEnded := slices.ContainsFunc(records, func(record Record) bool { return record.Gate == r.clock.Now })
 	run, continuedID := s.findRun(records, hopID)
 	id, run := r.ids.mintContinuedID(continuedID, run, records, s.countStart(name))
 	if err := r.table.StartPublication(name, id, run); err != nil {
@@ -115,7 +116,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	if !s.isListed {
 		s.isListed, r.sessions = true, append(r.sessions, s)
 	}
-	if isGated || hasJustEnded && s.pinged.state == lease.Silent { // Without evidence, the name cannot restart in one step.
+	if isGated {
 		p.applyGate(statusWithheld)
 	}
 	p.applyState()

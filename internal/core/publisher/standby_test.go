@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,8 +48,10 @@ func TestStandbyKeepsItsRouteAndNeedsNoRequestWithoutAGate(t *testing.T) {
 		c.addPrimary("taken")
 		c.startNames("taken")
 		c.edge.Publish("kept")
-		for range 2 * timing.Lease / timing.Tick {
-			c.advanceTime(timing.Tick)
+		for tickCount := range 2 * timing.Lease / timing.Tick {
+			if c.advanceTime(timing.Tick); tickCount == timing.Lease/timing.Tick {
+				c.prefixes = nil // Each takeover was a gate.
+			}
 			for p := range c.edge.Table.FindName([]byte("kept")).IterateSiblings() {
 				require.True(t, p.IsRouted())
 			}
@@ -223,13 +226,13 @@ func checkPartialTakeover(t *testing.T, isDelayMeasured bool) {
 	}
 }
 
-func TestUnconfirmedTakeoverKeepsItsLeaseAtADistantRelay(t *testing.T) {
+func TestUnconfirmedPublicationKeepsItsLeaseAtADistantRelay(t *testing.T) {
 	runClients(t, func(t *testing.T, c *scriptedClient) {
-		c.origin.Publish("other")
+		c.establishNames("other")
 		c.setPathDelay(900 * time.Millisecond)
 		c.roundTrip, c.requestDelay = 700*time.Millisecond, time.Hour
-		c.startNames("other")
 		c.advanceTime(3*time.Second + 3*timing.Tick - nodetest.Step - c.mesh.Now%timing.Tick) // The evidence is oldest just before an answer.
+		c.origin.Publish("other")                                                             // Other relays can have announced this one instead.
 		c.origin.Unpublish("other")
 		c.advanceTime(2 * time.Second)
 		require.NotEmpty(t, c.requests)
@@ -237,6 +240,38 @@ func TestUnconfirmedTakeoverKeepsItsLeaseAtADistantRelay(t *testing.T) {
 		c.events = nil
 		c.advanceTime(10 * time.Second)
 		require.Empty(t, c.events)
+	})
+}
+
+// The older publisher passes the gate of the takeover long before the newer one.
+func TestTakeoverWithSlowConfirmationsRestartsTheNameOnce(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.addPrimary("shared")
+		c.requestDelay = 6 * time.Second
+		c.startNames("shared")
+		c.advanceTime(time.Minute)
+		require.Equal(t, []string{"-shared", "+shared"}, c.events)
+		require.Equal(t, c.origin.ID, c.edge.FindAnnounced("shared").GetOriginID())
+		require.EqualValues(t, 1, c.origin.Announcer.GetStatistics().FaultEndCount)
+	})
+}
+
+// Each takeover holds the evidence of its publication, and the next begins before the client has answered.
+func TestOverlappingTakeoversOfOneSessionStartInTime(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		names := nodetest.GenerateNames(0, 40)
+		c.addPrimary(names...)
+		c.requestDelay = 2 * timing.Tick
+		for _, name := range names {
+			c.startNames(name)
+			c.advanceTime(timing.Tick)
+			require.Less(t, c.mesh.Now-c.edge.FindAnnounced("kept").GetHeardAt(), timing.SlowPublisherAge+timing.Tick)
+			for p := range c.origin.Table.FindName([]byte(names[max(slices.Index(names, name)-2, 0)])).IterateSiblings() {
+				require.False(t, p.IsSilent(), name)
+			}
+		}
+		c.advanceTime(maxStartDelay)
+		require.ElementsMatch(t, names, c.listStarts())
 	})
 }
 

@@ -1,0 +1,29 @@
+# A takeover has a gap
+
+## Problem
+
+A takeover ended and started a name in one step, on evidence from before that step. Both publishers could have left by then, which was the only wrong answer in most runs of 600 relays.
+Until the takeover a relay has the same input whether or not they have left, so only a later answer can tell. Three rules gave some takeovers a gap, and guessed which ones needed it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A gap except at the two origins, which know their own publisher | Not built. An origin does not know of a silent departure: the recorded schedule of the old allowance has one relay. |
+| **A gap in every takeover and replacement** | Chosen. It deleted the watchers' queue of restarts, the successors that passed no gate, the late takeovers' own gap and the rule for storms of ends. |
+| Also start the newer publication as soon as the older one passes the gate | The gap at the older one's origin falls to a tick. But 63 of 3,000 `lost-end` schedules started a publication that its client had ended, against 1. Not kept. |
+
+In a line with links of 20 ms the gap is 190 to 310 ms. It is the round trip to the new publisher, and the wait for its origin's next ping.
+
+## What the gap broke
+
+| Failure | Resolution |
+| --- | --- |
+| The origin withheld both publications until their confirmation. The older one then started again before a slow newer one, which took over again: 20 of 2,000 `slow-standby` schedules had an extra restart. | Both are held instead, and keep their leases. At the standby's timeout the newer one starts even without its confirmation, since the older one has shown that the name has a publisher. |
+| A session with one takeover after another never left its first hold. | The held evidence follows the oldest hold that remains. |
+| A reroute in the gap let the older publication start. | It waits for a takeover that has no route, too. |
+| A viewer of 0.3 lost up to 7 frames without an error when its publisher moved from a relay of 0.3, in 3 of 3 runs. | Serving the newer publication in the gap was a wrong guess, and failed 2 of 2. Subscriptions now stay with the older one until the start, as they did before. |
+| A relay of 0.3 withdrew the claim of a held standby that a second gate made silent (1 of 10,000 schedules). | It stays held. |
+
+A foreign publisher's evidence is 1.75 s old, so its gap is at least that long. 3 of 8,000 `external-restarts` schedules now have a late start, where 4 had an extra restart.
+The allowance `distant-standby` lost its example: 10,400 runs of that schedule, with 15 times of departure, did not need it. It is deleted.
