@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/outcome"
 )
 
 // losePublisher returns a viewer that has had a frame, and has just reconnected to a relay that no longer announces the name.
@@ -30,7 +31,7 @@ func TestSuccessorWithoutALogDoesNotSuspendTheResult(t *testing.T) {
 		relay.send(relay.announcements, encodeActive("", secondID))
 		advanceTime(100 * time.Millisecond)
 		relay.send(relay.announcements, encodeEnded("", secondID))
-		advanceTime(media.SettleTimeout + lossReviewInterval)
+		advanceTime(media.SettleTimeout + outcome.ReviewInterval)
 		require.Len(t, viewer.result, 1)
 		require.ErrorIs(t, <-viewer.result, ErrDeliveryUnknown)
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/outcome"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -131,7 +132,7 @@ func TestRefusalAtALimitIsRetriedOnlyJustAfterARestart(t *testing.T) {
 				stream.CancelWrite(code)
 				advanceTime(50 * time.Millisecond)
 			}
-			require.InDelta(t, overlapTimeout, time.Since(restartTime), float64(time.Second))
+			require.InDelta(t, outcome.OverlapTimeout, time.Since(restartTime), float64(time.Second))
 		})
 	}
 }

@@ -200,20 +200,6 @@ func TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLaten
 	}
 }
 
-func TestResultOfALogIsRevisedWhenItsPublisherReturns(t *testing.T) {
-	var results resultSet
-	results.addResult(media.Event{Publication: media.Publication{ID: firstID}, Log: 1, Result: ResultMissing})
-	assert.Equal(t, ResultMissing, results.getWorst())
-	results.addResult(media.Event{Publication: media.Publication{ID: secondID}, Log: 1, Result: ResultComplete})
-	assert.Equal(t, ResultComplete, results.getWorst())
-
-	results.addResult(media.Event{Log: 2, Result: ResultUnknown})
-	for id := range media.LogID(2 * maxRevisableResults) {
-		results.addResult(media.Event{Log: 3 + id, Result: ResultComplete})
-	}
-	assert.Equal(t, ResultUnknown, results.getWorst())
-}
-
 func TestDepartureEndsSubscribeOnlyIfTheLastGroupIsLost(t *testing.T) {
 	for lastPosition, expectedCount := range map[media.Position]int{{Group: 2}: 0, {Group: 2, Index: 1}: 1} {
 		runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {

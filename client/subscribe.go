@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/outcome"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -92,8 +93,9 @@ func (c *Client) SubscribeWithOptions(
 	receiver := &trackReceiver{
 		client: c, followed: followed, track: track, options: options, viewer: viewer, handleFrame: handleFrame, startTime: time.Now(),
 	}
+	receiver.tracker = outcome.NewTracker(receiver)
 	err := receiver.receiveTrack(ctx)
-	return receiver.results.getWorst(), explainRefusal(name, err)
+	return receiver.tracker.GetWorstResult(), explainRefusal(name, err)
 }
 
 // followedName is a name that has running Subscribe calls.

@@ -32,3 +32,15 @@ The review's reproduction of a stalled relay and the test of a slow link used th
 The second query needs no capability. It uses a field that version 0.4 ignores and forwards, and the reply uses one that 0.4 leaves at 0 and that only the asker gets.
 A node that gets 0 answers from the arrival times of its own cache if it can. Otherwise the result is unknown.
 Below 1 s the answer counts as timely, as it does for a relay of 0.3: without that limit each join would take two round trips.
+
+## What the simulation found next
+
+The checker lost its three exemptions, and the decision when a call ends moved into `internal/media/outcome`, so that the simulation runs it.
+With pauses and refusals, 58 of the first 100,000 schedules had a violation. They showed these mistakes of the design above:
+
+| Mistake | Correction |
+| --- | --- |
+| Only stopped logs were linked, so a completed one was missed. | A log names any predecessor. |
+| A writer that had evicted the due group answered with the one before its oldest. A cache still had that one, so the result was complete. | It answers 0. |
+| A muted log interrupted its successor again and again, because a slow handler never finished the replay. | No object interrupts twice. |
+| A failure settled the muted logs before it, which gave avoidable errors. | Its result overtakes theirs instead. |

@@ -93,7 +93,8 @@ func (c *cursor) startReading(r *replica, p *progress) {
 			c.replaceCursor(earlier) // Its result has not been taken yet.
 		}
 	}
-	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
+	c.state, c.progress = cursorReading, p
+	c.isSequential = r.header.Properties.IsOrdered && !c.mayStartBeforeLog(r)
 	c.applyPreferences()
 	c.attachTo(r)
 	c.pending, p.remainder = append(c.pending, p.remainder...), nil
@@ -242,7 +243,11 @@ func (c *cursor) handleReset(code uint64) {
 	switch reason := transport.ConvertErrorCode(code); {
 	case c.isFollowed:
 		c.viewer.unansweredWait = unansweredWait{c.publication, c.dueTime}
-		c.settleWith(Event{Kind: EventRefusal, Code: code})
+		refusal := Event{Kind: EventRefusal, Code: code}
+		if c.state == cursorReading && c.hasFinalEnd() {
+			refusal.Reason = c.end.Reason
+		}
+		c.settleWith(refusal)
 	case c.state == cursorReading:
 		c.settleWithResult()
 	case reason == transport.CodeNotFound: // The publisher has stated that it has no such track.

@@ -33,6 +33,7 @@ type Event struct {
 	Code        uint64   // For EventRefusal and EndFailed.
 	Result      Result   // For EventResult.
 	// Reason is for EventResult. It is 0 if the log's end is not known: it is no longer announced, or the viewer has reached SetEnd.
+	// An EventRefusal has it if the viewer has had the end of the log, which no further announcement then resumes.
 	Reason EndReason
 	// PrecedesCompletion is for EventResult. The log has overtaken a completed one, whose result follows, so Reason does not end the track.
 	PrecedesCompletion bool

@@ -8,7 +8,7 @@ import (
 )
 
 // A late answer describes the track as it is then. The viewer is also due what was written while it waited, so it asks
-// which group was the newest when it began to wait, and whether the publisher has stopped another log since.
+// which group was the newest when it began to wait, and whether the publisher has ended another log since.
 
 // maxJoinDelay is the time within which an answer counts as the state at the viewer's call.
 const maxJoinDelay = RetryInterval
@@ -39,7 +39,7 @@ func (v *Viewer) takeDueTime(publication Publication) timing.Time {
 func (c *cursor) inheritDueTime(r *replica) {
 	for _, other := range c.viewer.cursors {
 		if other.state == cursorResolving && other.precedes(c) && c.answersFor(other, r) {
-			c.dueTime = min(c.dueTime, other.dueTime)
+			c.dueTime, c.firstAnnouncementNumber = min(c.dueTime, other.dueTime), min(c.firstAnnouncementNumber, other.firstAnnouncementNumber)
 		}
 	}
 	for _, p := range c.viewer.history {
@@ -79,17 +79,14 @@ func (r *replica) findStartGroup(question Query) uint64 {
 			return min(b.start.Group+1, MaxNumber)
 		}
 	}
-	if r.writer == nil {
-		return 0
+	// Either the log had no object yet, or its origin has fetched it only at its end. All of it is then a start that loses nothing.
+	if (r.writer != nil || r.isFinalCopy()) && r.stored.Contains(Position{Group: r.header.FirstGroup}) {
+		return min(r.header.FirstGroup+1, MaxNumber)
 	}
-	oldestGroup := r.head.Group + 1
-	if len(r.blocks) > 0 {
-		oldestGroup = r.blocks[0].start.Group
-	}
-	return min(max(oldestGroup, r.header.FirstGroup+1), MaxNumber) // The group before the oldest has been evicted, if there was one.
+	return 0
 }
 
-// applyLateStart moves the start of p, which is new. A node of version 0.4 on the route may have left it unknown.
+// applyLateStart moves the start of p, which is new. It is unknown if that group has been evicted, or if only nodes of version 0.4 have it.
 func (c *cursor) applyLateStart(p *progress) {
 	if c.lateStart.group == 0 {
 		p.hasUnknownStart = true
@@ -105,7 +102,7 @@ func (c *cursor) findPreviousLog(r *replica) {
 	if previous == 0 || previous == c.question.Log || !c.isAnswerLate(r) || r.startTime <= c.dueTime || v.findProgress(previous) != nil {
 		return
 	}
-	earlier := v.insertCursor(slices.Index(v.cursors, c), c.announcementNumber, c.shownID, Query{Publication: c.publication})
+	earlier := v.insertCursor(slices.Index(v.cursors, c), c.firstAnnouncementNumber, c.shownID, Query{Publication: c.publication})
 	earlier.question = Query{Kind: QueryHead, Publication: r.getLocation(), Log: previous}
 	earlier.startTime, earlier.dueTime, earlier.hasSuccessor = c.dueTime, c.dueTime, true
 	earlier.isMuted, earlier.mayInterrupt = c.isMuted, c.mayInterrupt

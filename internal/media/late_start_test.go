@@ -26,7 +26,7 @@ func TestLateAnswerStartsAtTheGroupThatWasNewestAtTheCall(t *testing.T) {
 	for name, test := range map[string]struct {
 		groupCount     int
 		expectedResult Result
-	}{"retained": {200, ResultComplete}, "expired": {400, ResultMissing}} {
+	}{"retained": {200, ResultComplete}, "expired": {400, ResultUnknown}} {
 		t.Run(name, func(t *testing.T) {
 			p := newTestPath(t, ViewerConfig{})
 			p.publisher.writeGroups(5, 1)
@@ -144,4 +144,37 @@ func TestStartGroupAppliesToTheLogAfterAStoppedOne(t *testing.T) {
 	p.publisher.writeGroups(30, 1)
 	require.Equal(t, 12, v.getReception().objectCount)
 	require.Equal(t, Position{Group: 25}, v.listEvents(EventObject)[0].Range.Start)
+}
+
+func TestOrderedLogBehindAnAdapterDoesNotWaitForGroupsThatNeverExisted(t *testing.T) {
+	p := newIdlePath(t)
+	p.publisher.header = LogHeader{FirstGroup: 3, HasConsecutiveGroups: true, IsPartial: true, Properties: TrackProperties{IsOrdered: true}}
+	waiting := p.addViewer(p.edge, Publication{}, goViewerConfig)
+	p.advanceTime(RetryInterval)
+	p.peerLink.remote.editMessage = func(message Message) Message { // Version 0.3 does not report them.
+		if unavailable, isUnavailable := message.(Unavailable); isUnavailable {
+			return Progress{Subscription: unavailable.Subscription + 1}
+		}
+		return message
+	}
+	waiting.SetAnnounced(p.publisher.publication)
+	resuming := p.addEdgeViewer(ViewerConfig{HasStart: true})
+	p.publisher.writeGroups(2, 1)
+	require.Equal(t, makeReception(4), resuming.getReception())
+	p.advanceTime(partialStartTimeout)
+	require.Equal(t, makeReception(4), waiting.getReception())
+}
+
+func TestLateAnswerIsPrecededByALogThatWasCompletedDuringTheWait(t *testing.T) {
+	p := newIdlePath(t)
+	v := p.addBlockedViewer()
+	for _, groupCount := range []int{30, 1} {
+		p.addEdgeViewer(ViewerConfig{})
+		p.publisher.writeGroups(groupCount, 1)
+		p.publisher.End(EndCompleted, 0)
+		p.advanceTime(testStep)
+	}
+	v.link.isBlocked = false
+	p.advanceTime(RetryInterval)
+	require.Equal(t, makeReception(60, ResultComplete), v.getReception())
 }

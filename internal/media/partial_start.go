@@ -20,12 +20,24 @@ func (p *progress) getOptionalRange() Range {
 	return Range{End: getEarlier(p.optionalEnd, p.passed[0].Start)}
 }
 
-// reviewOptionalRange gives up the optional range if the cursor waits for nothing else.
+// reviewOptionalRange gives up the optional range if the cursor waits for nothing else, or must pass it first.
 func (c *cursor) reviewOptionalRange() {
-	if len(c.pending) != 1 || c.getOptionalRange().End.IsBefore(c.pending[0].End) || c.canTakeRecord() {
+	optional := c.getOptionalRange()
+	if !c.pending.Overlaps(optional) || c.canTakeRecord() {
 		return
 	}
-	if c.viewer.track.isDue(c.requestTime + partialStartTimeout) {
-		c.pending = nil
+	isAlone := len(c.pending) == 1 && !optional.End.IsBefore(c.pending[0].End)
+	if (isAlone || c.isSequential) && c.viewer.track.isDue(c.requestTime+partialStartTimeout) {
+		if first, isStored := c.replica.stored.FindOverlap(optional); isStored && c.isSequential {
+			optional.End = first.Start.GetGroupStart()
+		}
+		c.pending.Remove(optional)
+		c.wakeOwner()
 	}
+}
+
+// mayStartBeforeLog reports whether a subscriber has named a start that the log may not have. Nothing
+// states that it has not, so the later groups cannot wait for it. A relay that asks thus orders them itself.
+func (c *cursor) mayStartBeforeLog(r *replica) bool {
+	return c.viewer.config.HasStart && r.header.IsPartial && c.start.Group < r.header.FirstGroup
 }

@@ -103,8 +103,8 @@ type LogHeader struct {
 	ID         LogID
 	FirstGroup uint64 // Where the log begins. If adapters disagree, a node keeps the lowest.
 	Properties TrackProperties
-	// Previous is the publisher's previous log of the track if that ended with EndStopped, or 0. PreviousHead is its last head.
-	// Source.StartLog sets both.
+	// Previous is the publisher's previous log of the track, or 0. PreviousHead is its last head if it ended with EndStopped.
+	// Otherwise it follows all groups, because a viewer also needs that end. Source.StartLog sets both.
 	Previous     LogID
 	PreviousHead Position
 	// HasConsecutiveGroups means that each group from FirstGroup to the newest has an object at index 0.

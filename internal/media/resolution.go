@@ -159,6 +159,8 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 		return p.end.IsAssumed && !r.hasEnded()
 	case p != nil:
 		return r.header.ID != c.question.Log
+	case c.seeksPreviousLog():
+		return r.endTime >= c.dueTime
 	case r.isStopped && c.question.ResumeGroup == 0: // It may have been produced for others, before this announcement.
 		return r.endTime >= min(c.startTime, c.dueTime)
 	}
@@ -174,10 +176,10 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 		}
 		limit := v.end
 		p.nextLog = new(next.header)
-		if p.header.ID == next.header.Previous {
+		if p.header.ID == next.header.Previous && next.header.PreviousHead.Group <= MaxNumber {
 			limit = getEarlier(limit, next.header.PreviousHead)
 		}
-		if !p.limit.IsBefore(limit) && !p.end.IsAssumed {
+		if !p.limit.IsBefore(limit) && !p.end.IsAssumed && len(p.remainder) == 0 {
 			continue
 		}
 		index := slices.IndexFunc(v.cursors, func(other *cursor) bool { return other.progress == p && other.state == cursorReading })

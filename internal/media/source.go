@@ -140,6 +140,8 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	previous := s.endedLogs[trackName]
 	if previous.isStopped {
 		config.Header.Previous, config.Header.PreviousHead = previous.id, previous.head
+	} else if previous.id != 0 {
+		config.Header.Previous, config.Header.PreviousHead = previous.id, Position{Group: MaxNumber + 1}
 	}
 	delete(s.endedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)

@@ -33,25 +33,32 @@ func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
 func (c *cursor) getMuteTime(blockedTime timing.Time, hasSuccessorEnded bool) timing.Time {
 	awaitsProgress := c.state == cursorReading && (hasSuccessorEnded || c.isSequential && c.preferences.MaxLatency == 0)
 	switch r := c.replica; {
-	case awaitsProgress && c.canTakeRecord():
-		return timing.Infinity
 	case c.state == cursorResolving && (c.seeksPreviousLog() || c.awaitsLateStart()): // Its route has just delivered an answer.
 		return blockedTime + MaxSuccessorDelay
+	case c.state == cursorResolving:
+		return blockedTime + UnansweredSuccessorDelay
+	case r.end.Reason == EndCompleted, awaitsProgress && c.canTakeRecord():
+		return timing.Infinity
+	case c.canSkipRest():
+		return c.getSkipTime(blockedTime)
 	case c.isRepeatingQuery && c.isSilent():
 		return c.leaveTime + assumedHeadDelay + RetryInterval
-	case c.state == cursorResolving || c.isSilent():
+	case c.isSilent():
 		return blockedTime + UnansweredSuccessorDelay
-	case r.end.Reason == EndCompleted:
-		return timing.Infinity
 	case awaitsProgress:
 		return max(blockedTime, r.arrivalTime, c.progressTime) + MaxSuccessorDelay
-	case c.canSkipRest():
-		if _, first := c.skipLateGroups(); first != nil {
-			busyTime := r.node.now - c.getBusyDuration()
-			return min(max(blockedTime, busyTime)+MaxSuccessorDelay, max(c.getWaitStart(first), busyTime)+c.preferences.MaxLatency)
-		}
 	}
 	return blockedTime + MaxSuccessorDelay
+}
+
+// getSkipTime returns when the consumer's own slowness has delayed a successor for too long.
+func (c *cursor) getSkipTime(blockedTime timing.Time) timing.Time {
+	busyTime := c.replica.node.now - c.getBusyDuration()
+	skipTime := max(blockedTime, busyTime) + MaxSuccessorDelay
+	if _, first := c.skipLateGroups(); first != nil {
+		return min(skipTime, max(c.getWaitStart(first), busyTime)+c.preferences.MaxLatency)
+	}
+	return skipTime
 }
 
 // isSilent reports whether no record, head or end of the log has arrived since the cursor ceased to be followed, or has interrupted a successor.

@@ -53,7 +53,7 @@ func (r *relay) attachAdapter(e *endpoint) {
 func (h *adapterHost) getWorld() *world { return h.connection.world }
 
 func (h *adapterHost) runAfter(delay time.Duration, run func()) {
-	h.getWorld().runAfter(delay, func() {
+	h.process.runWhenAwake(h.GetTime()+delay, func() {
 		if !h.isClosed && !h.process.hasExited {
 			h.process.wakeProcess()
 			run()

@@ -57,6 +57,28 @@ func (v *viewer) getObservation(l *writtenLog) *observation {
 	return o
 }
 
+// maxJoinDelay is the wait from which a viewer with OutlastsAnnouncement is due what was written meanwhile.
+const maxJoinDelay = media.RetryInterval
+
+// getJoinTime returns the time from which all that p writes is due, or timing.Infinity if only the stated start counts.
+func (v *viewer) getJoinTime(p *publisher) timing.Time {
+	index := slices.IndexFunc(v.announcements, func(a announcement) bool { return a.publisher == p })
+	if index < 0 || !v.config.OutlastsAnnouncement || p.isForeign || v.world.class.dialect != dialectRecords || slices.Contains(v.unresolved, p) {
+		return timing.Infinity
+	}
+	return v.announcements[index].startTime + maxJoinDelay
+}
+
+// applyWaitForAnswer makes the start no later than the group that was the newest at getJoinTime.
+func (v *viewer) applyWaitForAnswer(l *writtenLog, o *observation) {
+	joinTime := v.getJoinTime(l.publisher)
+	if index := slices.IndexFunc(l.objects, func(written writtenObject) bool { return written.time > joinTime }); index >= 0 {
+		if start := l.objects[max(index-1, 0)].position.GetGroupStart(); start.IsBefore(o.start) {
+			o.start = start
+		}
+	}
+}
+
 // listLacked returns the due objects that were written up to dueTime, and were neither delivered nor skipped.
 func (o *observation) listLacked(l *writtenLog, dueTime timing.Time) (lacked []writtenObject) {
 	for _, written := range l.objects {
@@ -76,6 +98,12 @@ func (v *viewer) checkEvent(event media.Event) {
 	}
 	wasAnnounced := slices.ContainsFunc(v.announcements, func(a announcement) bool { return a.Publication == event.Publication })
 	w.checkProperty(wasAnnounced, violationWrongPublication, "an event has a publication that was not announced")
+	if event.Kind == media.EventRefusal && event.Code == overloadCode && w.class.hasRefusals {
+		if v.currentLog == event.Log {
+			v.currentLog = 0
+		}
+		return
+	}
 	if event.Kind == media.EventRefusal { // An adapter reports a failed track thus.
 		w.checkProperty(event.Code == failureCode, violationFalseError, "nobody has refused the track")
 		event.Log, v.currentLog = 0, 0
@@ -102,6 +130,7 @@ func (v *viewer) checkEvent(event media.Event) {
 		}
 		if v.currentLog, o.outcome, o.startTime = l.ID, (media.Event{}), w.now; o.start == media.Infinity || continuesCopy {
 			o.start = event.Range.Start
+			v.applyWaitForAnswer(l, o)
 		}
 	case media.EventEmpty:
 		o.lost.Remove(event.Range)
@@ -161,6 +190,8 @@ func (v *viewer) checkSkip(l *writtenLog, o *observation, event media.Event) {
 	w, skipped, maxLatency := v.world, event.Range, v.config.Preferences.MaxLatency
 	isContinued := o.skipped.Overlaps(media.Range{Start: skipped.Start.GetGroupStart(), End: skipped.Start})
 	o.skipped.Add(skipped)
+	w.checkProperty(v.path.bytesPerSecond > 0 || v.handlerDelay > 0, violationSilentLoss, "a viewer that is not slow skips a group")
+	w.checkProperty(!v.config.KeepsOrderedLogs || !l.Properties.IsOrdered, violationSilentLoss, "a group of an ordered log is skipped")
 	first, isFound := l.findObject(skipped.Start.GetGroupStart())
 	if !isFound || w.now-l.objects[first].time >= maxLatency {
 		o.lateSkipTime = w.now
@@ -235,7 +266,7 @@ func (w *world) hasUnpropagatedMove(mover *publisher) bool {
 }
 
 // checkFinalResults requires each object that was written while its log was announced, or an error.
-// Of the logs that a viewer never started, that applies to a publisher's last: the others were produced for other viewers.
+// Of the logs that a viewer never started, that applies to a publisher's last, and to those that lasted beyond getJoinTime.
 func (v *viewer) checkFinalResults() {
 	w := v.world
 	var finished []*publisher // The viewer has had the end of their track, or a result other than complete.
@@ -245,7 +276,8 @@ func (v *viewer) checkFinalResults() {
 			finished = append(finished, l.publisher)
 		}
 		dueTime, lastSelectionTime := timing.Never, l.endTime
-		if l.reason == media.EndStopped && l != l.publisher.log { // It can have lost its last subscriber before a query arrived.
+		outlastsJoin := l.endTime > v.getJoinTime(l.publisher)
+		if v.applyWaitForAnswer(l, o); l.reason == media.EndStopped && l != l.publisher.log && !outlastsJoin { // It can have lost its last subscriber before a query arrived.
 			lastSelectionTime = max(min(l.endTime, o.startTime), v.getObservation(l.publisher.log).startTime)
 		}
 		for index, a := range v.announcements {
@@ -272,7 +304,7 @@ func (v *viewer) checkFinalResults() {
 			w.checkProperty(isWhole, violationSilentLoss, "an object from before the end of the announcement is lacking")
 			isEndDue := l.endTime <= dueTime && l.reason != media.EndStopped
 			w.checkProperty(o.outcome.Reason != 0 || !isEndDue, violationSilentLoss, "the end of the log is lacking")
-		case o.outcome.Result == media.ResultPending && l == l.publisher.log && !slices.Contains(finished, l.publisher):
+		case o.outcome.Result == media.ResultPending && (l == l.publisher.log || outlastsJoin) && !slices.Contains(finished, l.publisher):
 			w.checkProperty(isWhole, violationSilentLoss, "an announced log has no result")
 		}
 	}

@@ -28,15 +28,16 @@ type connection struct {
 
 // endpoint is one side of a connection.
 type endpoint struct {
-	connection  *connection
-	process     *process
-	remote      *endpoint
-	session     *media.Session
-	adapter     *adapterHost           // Nil if the connection carries records.
-	ready       []media.SubscriptionID // They take turns.
-	busyEnd     timing.Time            // Until when the last record occupies the path.
-	messageTime timing.Time            // The arrival of the last message.
-	isClosed    bool                   // This side has noticed the close.
+	connection       *connection
+	process          *process
+	remote           *endpoint
+	session          *media.Session
+	adapter          *adapterHost           // Nil if the connection carries records.
+	ready            []media.SubscriptionID // They take turns.
+	busyEnd          timing.Time            // Until when the last record occupies the path.
+	messageTime      timing.Time            // The arrival of the last message.
+	lastSubscription media.SubscriptionID   // That of the last record.
+	isClosed         bool                   // This side has noticed the close.
 }
 
 func (w *world) connectProcesses(first, second *process, route path, isPeerLink bool) *connection {
@@ -67,7 +68,7 @@ func (c *connection) closeConnection(detectionDelay time.Duration, isInterrupted
 	c.world.traceEvent("the connection of %s and %s closes", c.ends[0].process.name, c.ends[1].process.name)
 	c.isClosed, c.isInterrupted, c.quietTime = true, isInterrupted, c.world.now+detectionDelay
 	for _, e := range c.ends {
-		c.world.runAfter(c.world.drawDuration(detectionDelay), func() {
+		e.process.runWhenAwake(c.world.now+c.world.drawDuration(detectionDelay), func() {
 			e.process.wakeProcess()
 			if e.isClosed = true; e.adapter != nil {
 				e.adapter.session.HandleClose(net.ErrClosed)
@@ -83,7 +84,7 @@ func (c *connection) closeConnection(detectionDelay time.Duration, isInterrupted
 
 // closeDeliberately closes the first side after the messages that it has sent.
 func (c *connection) closeDeliberately() {
-	if arrivalTime := c.ends[0].messageTime; arrivalTime >= c.world.now && !c.isClosed {
+	if arrivalTime := max(c.ends[0].messageTime, c.ends[1].process.pauseEnd); arrivalTime >= c.world.now && !c.isClosed {
 		c.world.runAt(arrivalTime+time.Millisecond, c.closeDeliberately)
 	} else {
 		c.closeConnection(0, false)
@@ -119,12 +120,17 @@ func (e *endpoint) sendMessage(message media.Message) {
 		if w.trace != nil {
 			w.traceEvent("  %s > %s %T%+v", e.process.name, e.remote.process.name, message, message)
 		}
+		if e.remote.refusesMessage(message) {
+			e.remote.session.RejectMessage(message, overloadCode)
+			return nil
+		}
 		return e.remote.session.HandleMessage(message)
 	})
 }
 
 func (e *endpoint) sendRecord(id media.SubscriptionID, record media.Record) {
 	c, w := e.connection, e.connection.world
+	e.lastSubscription = id
 	if w.defect.editRecord != nil && !w.defect.editRecord(w, &record) {
 		return
 	}
@@ -150,7 +156,7 @@ func (e *endpoint) drawArrivalTime() timing.Time {
 }
 
 func (e *endpoint) deliverAt(arrivalTime timing.Time, deliver func() error) {
-	e.connection.world.runAt(arrivalTime, func() {
+	e.remote.process.runWhenAwake(arrivalTime, func() {
 		if e.connection.isClosed {
 			return
 		}
@@ -178,7 +184,7 @@ func (l *peerLink) reconnectIfDue() {
 	if l.isUp() || w.now < l.reconnectTime || l.relays[0].hasExited || l.relays[1].hasExited {
 		return
 	}
-	if l.connection == nil || w.now > l.connection.quietTime {
+	if !l.relays[0].isPaused() && !l.relays[1].isPaused() && (l.connection == nil || w.now > l.connection.quietTime) {
 		l.connection = w.connectProcesses(l.relays[0].process, l.relays[1].process, l.path, true)
 		for side, r := range l.relays {
 			if l.hasAdapters {

@@ -93,6 +93,9 @@ func (w *world) findPublication(target media.Publication) *publication {
 
 // reportRouteChanges reports the changes of live publications only, as a relay does.
 func (r *relay) reportRouteChanges() {
+	if r.isPaused() {
+		return
+	}
 	for index, p := range r.world.publications {
 		if index == len(r.routes) {
 			r.routes = append(r.routes, reportedRoute{})

@@ -23,6 +23,9 @@ type class struct {
 	hasSlowViewers   bool // Viewers' links and handlers are too slow.
 	hasSlowLinks     bool // So are the other links.
 	hasMemoryLimits  bool
+	hasPauses        bool    // Relays get no CPU time for up to 12 s, but keep their connections.
+	hasRefusals      bool    // Relays shed and refuse viewers for overload.
+	runsSubscribe    bool    // The viewers are calls of the Go package, which end when its tracker says so.
 	continuesMoves   bool    // A viewer is shown the publications of one Go publisher as one, unless the name ends between them.
 	dialect          dialect // Of some peer links.
 	losesCopies      bool    // The last copy of an object can be lost, so a true error is no violation.
@@ -142,6 +145,12 @@ func (w *world) addViewers() {
 		v.config.Preferences = media.Preferences{
 			MaxLatency: drawElement(w, []time.Duration{0, time.Second, 5 * time.Second}), Priority: uint8(w.IntN(4)), IsOrdered: w.drawChance(2),
 		}
+		if w.class.runsSubscribe {
+			v.config.ReplaysOpenGroups, v.config.OutlastsAnnouncement = true, true
+			if v.config.KeepsOrderedLogs = v.config.Preferences.MaxLatency == 0; v.config.KeepsOrderedLogs {
+				v.config.Preferences.MaxLatency = 5 * time.Second
+			}
+		}
 		if w.class.hasSlowViewers && w.drawChance(2) {
 			v.handlerDelay = w.drawDuration(time.Second)
 		}
@@ -165,6 +174,7 @@ func (w *world) scheduleFaults(eventTimes []timing.Time) {
 		}
 		w.runAt(windowStart+w.drawDuration(faultWindow), w.injectFailure)
 	}
+	w.scheduleOverloads(eventTimes)
 }
 
 func (w *world) injectPlannedFault() {

@@ -22,7 +22,8 @@ type viewer struct {
 
 	announced         media.Publication
 	shownID           uint64
-	startCount        int // Of the announcements that were no continuation.
+	latestShownID     uint64 // It outlasts the announcement.
+	startCount        int    // Of the announcements that were no continuation.
 	announcements     []announcement
 	announcementCount int // Including those that handleCompletion removes.
 	observations      map[media.LogID]*observation
@@ -31,6 +32,7 @@ type viewer struct {
 	hasReadCopy       bool // It has started a log that an adapter has written.
 	// unresolved are the publishers of which it has reported that it knows no log.
 	unresolved []*publisher
+	call       *subscribeCall // Nil unless class.runsSubscribe.
 }
 
 // announcement is a period in which a viewer was told of a publication.
@@ -47,7 +49,9 @@ func (v *viewer) startViewer() {
 		v.wakeProcess()
 	}
 	v.viewer, v.observations = v.node.AddViewer(v.config), map[media.LogID]*observation{}
-	v.consumers = append(v.consumers, v.takeEvents)
+	if v.consumers = append(v.consumers, v.takeEvents); v.world.class.runsSubscribe {
+		v.call = newSubscribeCall(v)
+	}
 }
 
 func (v *viewer) closeViewer() {
@@ -60,7 +64,6 @@ func (v *viewer) closeViewer() {
 
 // handleCompletion ends the subscription, which owes nothing of later publishers. Another can follow.
 func (v *viewer) handleCompletion(completed *publisher) {
-	w := v.world
 	first := v.announcements[slices.IndexFunc(v.announcements, func(a announcement) bool { return a.publisher == completed })]
 	v.announcements = slices.DeleteFunc(v.announcements, func(a announcement) bool {
 		return a.publisher != completed && a.startTime > first.startTime
@@ -69,6 +72,12 @@ func (v *viewer) handleCompletion(completed *publisher) {
 		o.outcome = o.lastOutcome // A later announcement may have started the log again.
 	}
 	v.checkFinalResults()
+	v.replaceViewer()
+}
+
+// replaceViewer closes the viewer. Another can follow.
+func (v *viewer) replaceViewer() {
+	w := v.world
 	if v.closeViewer(); len(w.viewers) < maxViewerCount {
 		next := &viewer{client: v.client, config: v.config, handlerDelay: v.handlerDelay, startTime: w.now + w.drawDuration(time.Second)}
 		w.viewers = append(w.viewers, next)
@@ -84,7 +93,7 @@ func (v *viewer) updateAnnouncement() {
 	} else if v.connection != nil && w.now > v.connection.quietTime+2*time.Second {
 		announced = media.Publication{}
 	}
-	if v.viewer == nil || announced == v.announced {
+	if v.call.advanceClock(announced); v.viewer == nil || announced == v.announced {
 		return
 	}
 	w.traceEvent("%s is announced %v", v.name, announced)
@@ -95,7 +104,7 @@ func (v *viewer) updateAnnouncement() {
 		v.shownID, v.startCount = announced.ID, v.startCount+int(min(announced.ID, 1))
 	}
 	if v.announced = announced; announced != (media.Publication{}) {
-		v.announcementCount++
+		v.announcementCount, v.latestShownID = v.announcementCount+1, v.shownID
 		v.announcements = append(v.announcements, announcement{w.findPublication(announced), w.now, timing.Infinity})
 	}
 	v.wakeProcess()
@@ -120,7 +129,9 @@ func (v *viewer) takeEvents() {
 		if w.defect.editEvent == nil || w.defect.editEvent(&event) {
 			v.checkEvent(event)
 		}
-		if event.Kind == media.EventResult && event.Reason == media.EndCompleted && !event.PrecedesCompletion {
+		if v.call != nil {
+			v.call.handleEvent(&event)
+		} else if event.Kind == media.EventResult && event.Reason == media.EndCompleted && !event.PrecedesCompletion {
 			v.handleCompletion(w.findPublication(event.Publication).publisher)
 		}
 		if event.Kind == media.EventObject && v.handlerDelay > 0 {
@@ -138,5 +149,5 @@ func (v *viewer) isBusy() bool {
 	statistics := v.node.GetStatistics()
 	isWaiting := statistics.QueryCount+statistics.SubscriptionCount > 0 || v.currentLog != 0
 	hasJustEnded := len(v.announcements) > 0 && v.world.now <= v.announcements[len(v.announcements)-1].endTime+media.RetryInterval
-	return isWaiting || hasJustEnded || v.announced == (media.Publication{}) && !v.viewer.IsIdle()
+	return isWaiting || hasJustEnded || v.call.owesError() || v.announced == (media.Publication{}) && !v.viewer.IsIdle()
 }

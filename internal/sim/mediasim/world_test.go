@@ -102,8 +102,11 @@ type process struct {
 	endpoints []*endpoint
 	consumers []func() // They take the output of its sources and viewers.
 	timerTime timing.Time
-	isDirty   bool
-	hasExited bool
+	pauseEnd  timing.Time // It handles nothing before this.
+	// refusalEnd is the time until which it refuses the queries and requests of viewers.
+	refusalEnd timing.Time
+	isDirty    bool
+	hasExited  bool
 }
 
 func (w *world) startProcess(name string, config media.Config) *process {
@@ -114,6 +117,9 @@ func (w *world) startProcess(name string, config media.Config) *process {
 
 // wakeProcess precedes each call on the node. It makes a round due.
 func (p *process) wakeProcess() {
+	if p.isPaused() {
+		return
+	}
 	if p.node.Advance(p.world.now); !p.isDirty {
 		p.isDirty = true
 		p.world.dirty = append(p.world.dirty, p)
