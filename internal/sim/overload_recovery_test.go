@@ -13,5 +13,5 @@ func TestSevereOverloadGivesNoWrongAnswerAndEndsWithTheLoad(t *testing.T) {
 		schedule.Trace.Expectations.MaxRecoveryMS = new(60_000)
 		return schedule
 	}
-	assert.Empty(t, runBatch(generateSchedule, 12, 1).failingSeeds)
+	assert.Empty(t, runBatch(generateSchedule, 32, 1).failingSeeds)
 }

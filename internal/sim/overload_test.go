@@ -140,9 +140,9 @@ func findOverloadFailure(family string, seeds ...uint64) error {
 	return findFirstFailure(func(index uint64) Schedule { return families[family](seeds[index]) }, len(seeds))
 }
 
-// findLateStarts runs a batch, and returns its starts that are late beyond overloadRecoveryMS. Any other violation fails the test.
-func findLateStarts(t *testing.T, generate func(index uint64) Schedule, count, maxFailureCount int) (lateStarts error) {
-	for _, indexes := range runBatch(generate, count, maxFailureCount).failingSeeds {
+// findLateStarts runs a batch until it fails, and returns its starts that are late beyond overloadRecoveryMS. Any other violation fails the test.
+func findLateStarts(t *testing.T, generate func(index uint64) Schedule, count int) (lateStarts error) {
+	for _, indexes := range runBatch(generate, count, 1).failingSeeds {
 		for _, index := range indexes {
 			schedule := generate(index)
 			violations := Run(schedule, Options{}).Violations
@@ -155,15 +155,10 @@ func findLateStarts(t *testing.T, generate func(index uint64) Schedule, count, m
 	return lateStarts
 }
 
-func TestSevereOverloadCausesNoWrongAnswer(t *testing.T) {
-	const count = 32
-	t.Log("late starts:", findLateStarts(t, families["severe-overload"], count, count))
-}
-
 // About one seed in 40 fails. The search begins with some that have, and is long enough for any change of the core that is no fix.
 func TestSevereOverloadOnlyDelaysStarts(t *testing.T) {
 	const firstSeed, count = 82, 400
-	testsupport.ExpectFailure(t, findLateStarts(t, func(index uint64) Schedule { return families["severe-overload"](firstSeed + index) }, count, 1))
+	testsupport.ExpectFailure(t, findLateStarts(t, func(index uint64) Schedule { return families["severe-overload"](firstSeed + index) }, count))
 }
 
 func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
