@@ -22,6 +22,7 @@ const waitTimeout = 60 * time.Second
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	testsupport.LimitParallelTests(4)
 	testsupport.RunWithBinary(m, &binaryPath)
 }
 
