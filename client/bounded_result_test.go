@@ -98,3 +98,30 @@ func TestSlowHandlerFinishesAnOrderedLogBeforeItsSuccessor(t *testing.T) {
 		assert.Len(t, viewer.takeItems(), 31)
 	})
 }
+
+func TestSubscribeInAWatchHandlerNoticesAnEndThatTheHandlerDelays(t *testing.T) {
+	for _, isLive := range []bool{false, true} {
+		runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+			frames := &recorder[Frame]{result: make(chan error, 2)}
+			go func() {
+				_ = relay.client.Watch(t.Context(), "a", func([]Event) {
+					frames.result <- relay.client.Subscribe(t.Context(), "a", "data", func(frame Frame) { frames.addItems(frame) })
+				})
+			}()
+			relay.acceptViewer()
+			if !isLive {
+				relay.send(relay.announcements, encodeActive("", firstID))
+				advanceTime(slowHandlerDuration + staleLimit + media.SettleTimeout + time.Second)
+				require.NotEmpty(t, frames.result)
+				require.ErrorIs(t, <-frames.result, ErrDeliveryUnknown)
+				return
+			}
+			log := relay.startLog(media.LogHeader{ID: firstID})
+			advanceTime(time.Minute) // A large table precedes the name.
+			log.writeGroup("frame")
+			log.endLog(media.EndCompleted, 0)
+			require.NoError(t, <-frames.result)
+			require.Len(t, frames.takeItems(), 1)
+		})
+	}
+}

@@ -37,12 +37,15 @@ func (v *view) applyReplacedEndLocked(source *announceStream, name string) {
 	if source.leases != nil {
 		delay = time.Until(source.getHeardAt(current).Add(leaseDuration))
 	}
-	time.AfterFunc(delay, func() {
-		v.changeEntries(func() {
-			if v.entries[name] == current {
-				v.removeEntryLocked(name, nil)
-			}
-		})
+	time.AfterFunc(delay, func() { v.expireEntry(name, current) })
+}
+
+// expireEntry ends name unless another entry has replaced expired.
+func (v *view) expireEntry(name string, expired entry) {
+	v.changeEntries(func() {
+		if v.entries[name] == expired {
+			v.removeEntryLocked(name, nil)
+		}
 	})
 }
 

@@ -16,6 +16,9 @@ import (
 // maxLatency is how far a subscriber may be behind before it skips old groups.
 const maxLatency = 5 * time.Second
 
+// maxTableDuration is how long the initial table of an announce stream may take to repeat a name.
+const maxTableDuration = 2 * time.Minute
+
 // Frame is a received frame.
 type Frame struct {
 	PublicationID uint64 // Changes when the broadcast restarts. Group numbers of two publications are unrelated.
@@ -166,7 +169,7 @@ func (c *Client) acquireViewLocked(name string) *view {
 }
 
 // moveFollowers gives the Subscribe calls of v a view without a handler, because v reads no input while its handler runs.
-// Their entries stay until the new announce stream replaces them, however long its table takes.
+// Their entries stay until the new announce stream replaces them, or they expire.
 func (v *view) moveFollowers() {
 	c := v.client
 	c.mutex.Lock()
@@ -186,8 +189,19 @@ func (v *view) moveFollowers() {
 		v.releaseReferenceLocked()
 		if current, isShown := v.entries[name]; isShown {
 			next.entries[name] = current
+			next.scheduleCopyExpiry(name, current)
 		}
 	}
+}
+
+// scheduleCopyExpiry ends an entry from another view unless v's own stream replaces it. That never mentions a name that has already ended.
+// A viewer of records reads a live log without an announcement too, so an end within a large table does not interrupt it.
+func (v *view) scheduleCopyExpiry(name string, copied entry) {
+	delay := maxTableDuration
+	if copied.source.statesRuns {
+		delay = staleLimit
+	}
+	time.AfterFunc(delay, func() { v.expireEntry(name, copied) })
 }
 
 func (c *Client) unfollowName(name string, viewer *moqclient.Viewer) {
