@@ -10,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/outcome"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -198,7 +199,7 @@ func (v *view) moveFollowers() {
 // A viewer of records reads a live log without an announcement too, so an end within a large table does not interrupt it.
 func (v *view) scheduleCopyExpiry(name string, copied entry) {
 	delay := maxTableDuration
-	if copied.source.statesRuns {
+	if copied.source.session.GetTransport().GetProtocol() == transport.ProtocolClient {
 		delay = staleLimit
 	}
 	time.AfterFunc(delay, func() { v.expireEntry(name, copied) })
