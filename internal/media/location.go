@@ -3,6 +3,8 @@ package media
 import (
 	"cmp"
 	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // getLocation returns the publication towards which requests go. Only a LogInfo can replace one that the writer has stated.
@@ -40,13 +42,32 @@ func (r *replica) breakCycle() (isIdle bool) {
 	isIdle = true
 	for _, d := range r.readers {
 		isUnconfirmed := r.publications != nil && !hasPublication(r.publications, d.publication)
-		if isUnconfirmed && len(d.pending) > 0 && r.node.now-d.progressTime >= SettleTimeout {
+		if isUnconfirmed && len(d.pending) > 0 && r.node.now-r.recordUnconfirmedWait(d) >= SettleTimeout {
 			d.dropRanges(Unavailable{Ranges: slices.Clone(d.pending)})
 		}
 		// A neighbor may refetch an ended log. Its subscription outlasts the timeout of the publisher, which would otherwise succeed.
 		isIdle = isIdle && len(d.pending) == 0 && !d.isReadingEndedLog(r.node.now-2*SettleTimeout)
 	}
 	return isIdle
+}
+
+// unconfirmedWait is the time since which readers have named a publication that the log is not known to have.
+type unconfirmedWait struct {
+	publicationID       uint64
+	startTime, lastTime timing.Time
+}
+
+// recordUnconfirmedWait returns since when d has waited in vain. That includes the readers
+// that it follows closely, because a request and its cancellation can chase each other around a cycle.
+func (r *replica) recordUnconfirmedWait(d *reader) timing.Time {
+	w := &r.unconfirmedWait
+	if w.publicationID != d.publication.ID || r.node.now-w.lastTime >= routeTimeout || w.startTime < r.arrivalTime {
+		*w = unconfirmedWait{publicationID: d.publication.ID, startTime: r.node.now}
+	}
+	if w.lastTime = r.node.now; d.canTakeRecord() || d.takenEnd != (Position{}) {
+		return d.progressTime
+	}
+	return min(w.startTime, d.progressTime)
 }
 
 // mergeLocation reports whether the location has changed. It adopts no order that the sender has only assumed,

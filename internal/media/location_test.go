@@ -59,3 +59,22 @@ func TestOrderOfAWriterReplacesAnAssumedOne(t *testing.T) {
 	require.Equal(t, earlierPublication, r.getLocation())
 	require.False(t, r.describeLog().IsOrderAssumed)
 }
+
+func TestRequestsThatReplaceEachOtherDoNotKeepAnUnconfirmedLocationAlive(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	p.publisher.link.closeLink(true)
+	p.peerLink.closeLink(true)
+	peer := p.edge.AddSession(SessionConfig{})
+	request := Request{Track: testTrack, Log: p.lastLogID, Publication: Publication{ID: 2, Origin: 99}, Ranges: RangeSet{{Position{Group: 5}, Infinity}}}
+	for deadline := p.now + 3*SettleTimeout; p.now < deadline; {
+		request.Subscription++
+		require.NoError(t, peer.HandleMessage(request))
+		p.advanceTime(2 * testStep)
+		if _, isUnavailable := peer.TakeMessage().(Unavailable); isUnavailable {
+			return
+		}
+		require.NoError(t, peer.HandleMessage(Cancel{Subscription: request.Subscription}))
+	}
+	t.Fatalf("the relay has held %d requests in succession, expected an Unavailable", request.Subscription)
+}

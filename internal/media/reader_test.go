@@ -1,10 +1,13 @@
 package media
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestStallOfARelaySkipsNothing(t *testing.T) {
@@ -85,4 +88,18 @@ func TestSlowViewerOfAnOrderedTrackDelaysNoOther(t *testing.T) {
 		slow.link.remote.transferRecords(t, 1)
 		require.GreaterOrEqual(t, fast.getReception().objectCount, 2*(groupCount-3))
 	}
+}
+
+func TestStalledRouteOfAnAnnouncedLogGivesAResult(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.writeGroups(1, 1)
+	p.peerLink.isBlocked, p.peerLink.remote.isBlocked = true, true
+	p.publisher.writeGroups(1, 1)
+	p.advanceTime(4 * SettleTimeout)
+	require.Equal(t, 2, p.viewer.getReception().objectCount)
+	var violation error
+	if len(p.viewer.getReception().results) == 0 {
+		violation = errors.New("the viewer takes a stalled route for an idle track while the name is announced")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -11,12 +11,13 @@ import (
 type supply struct {
 	upstream *upstream
 	// previous is the upstream from before a change of route. It delivers until the new one has caught up.
-	previous    *upstream
-	routeTime   timing.Time // When upstream last was the route.
-	arrivalTime timing.Time // Of the last new record, or part of one.
-	search      search
-	resetCount  int         // Of the upstreams since one last delivered.
-	retryTime   timing.Time // Follows the last reset.
+	previous        *upstream
+	routeTime       timing.Time // When upstream last was the route.
+	arrivalTime     timing.Time // Of the last new record, or part of one.
+	search          search
+	unconfirmedWait unconfirmedWait
+	resetCount      int         // Of the upstreams since one last delivered.
+	retryTime       timing.Time // Follows the last reset.
 }
 
 // upstream is one of the node's own subscriptions.
