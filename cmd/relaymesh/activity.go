@@ -46,15 +46,20 @@ type audienceCommand struct {
 }
 
 func (*audienceCommand) Help() string {
-	return "Without --seed or --fleet it reads only the relay at --admin. The exit code is 3 if some relays could not be asked."
+	return "Without --seed or --fleet it reads only the relay at --admin. The exit code is 3 if some relays could not be asked, or some bytes lack their name."
 }
 
 func (c *audienceCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	c.Fleet.yieldToAdminFlag(parsed)
-	return printAggregate(ctx, c.aggregationFlags, func(ctx context.Context, aggregator fleet.Aggregator) (fleet.Audience, fleet.Coverage) {
-		audience := aggregator.SumAudience(ctx, activity.AudienceQuery{Prefix: c.Prefix, Depth: int(c.Depth)}, c.Limit)
+	var audience fleet.Audience
+	err := printAggregate(ctx, c.aggregationFlags, func(ctx context.Context, aggregator fleet.Aggregator) (fleet.Audience, fleet.Coverage) {
+		audience = aggregator.SumAudience(ctx, activity.AudienceQuery{Prefix: c.Prefix, Depth: int(c.Depth)}, c.Limit)
 		return audience, audience.Coverage
 	}, console.WriteAudience)
+	if err == nil && audience.UnattributedBytes > 0 {
+		return verdictError{fmt.Sprintf("incomplete: the names of %d bytes of ended sessions are unknown; the access logs have them", audience.UnattributedBytes), incompleteExitCode}
+	}
+	return err
 }
 
 type sessionsCommand struct {

@@ -16,7 +16,7 @@ func (l *reportList) HandleOverflow(report Report) { *l = append(*l, report) }
 func TestLongSessionReportsEachNameAndByteOnce(t *testing.T) {
 	const nameCount = 5000
 	var reports reportList
-	session := &Session{Owner: &reports}
+	session := &Session{Owner: &reports, Archive: &Archive{}}
 	session.AddSubscriptions("kept", 1)
 	keptCounter := session.GetByteCounter("kept")
 	for index := range nameCount {
@@ -45,8 +45,7 @@ func TestLongSessionReportsEachNameAndByteOnce(t *testing.T) {
 
 func TestAudienceBuilderCountsASessionOncePerGroup(t *testing.T) {
 	var archive Archive
-	startTime := time.Unix(0, 0)
-	archive.AddUsages([]Usage{{Name: "a/1", Bytes: 100}, {Name: "ab/1", Bytes: 1000}}, startTime)
+	archive.addUsages(nil, []Usage{{Name: "a/1", Bytes: 100}, {Name: "ab/1", Bytes: 1000}}, time.Now())
 	sessions := []*Session{{}, {}}
 	for index, names := range [][]string{{"a/1", "a/1", "a/2"}, {"a/2"}} {
 		for _, name := range names {
@@ -55,8 +54,8 @@ func TestAudienceBuilderCountsASessionOncePerGroup(t *testing.T) {
 		}
 	}
 	countAudience := func(query AudienceQuery, age time.Duration) Audience {
-		builder := NewAudienceBuilder(query)
-		builder.AddArchive(&archive, startTime.Add(age))
+		archive.periods[0].startTime = time.Now().Add(-age)
+		builder := NewAudienceBuilder(query, &archive)
 		for _, session := range sessions {
 			builder.AddSession(session)
 		}
@@ -71,11 +70,9 @@ func TestArchiveReportsTheBytesBeyondItsMemory(t *testing.T) {
 	const nameCount = 50_000
 	var archive Archive
 	for index := range nameCount {
-		archive.AddUsages([]Usage{{Name: fmt.Sprint(index), Bytes: 1}}, time.Time{})
+		archive.addUsages(nil, []Usage{{Name: fmt.Sprint(index), Bytes: 1}}, time.Now())
 	}
-	builder := NewAudienceBuilder(AudienceQuery{})
-	builder.AddArchive(&archive, time.Time{})
-	audience := builder.BuildAudience()
+	audience := NewAudienceBuilder(AudienceQuery{}, &archive).BuildAudience()
 	require.Less(t, len(audience.Groups), maxPeriodBytes/nameOverheadBytes)
 	require.EqualValues(t, nameCount, audience.Total.Bytes+audience.UnattributedBytes)
 }
@@ -93,4 +90,27 @@ func TestHistoryIsBoundedInLengthAndAge(t *testing.T) {
 	require.Len(t, history.ListEntries("other", time.Minute, 10), 10)
 	history.DropOldEntries(2 * Retention)
 	require.Empty(t, history.chunks)
+}
+
+func TestAudienceCountsASessionThatEndsDuringTheQueryOnce(t *testing.T) {
+	for finishIndex := range 4 {
+		session := &Session{Archive: &Archive{}}
+		session.AddSubscriptions("x", 1)
+		session.GetByteCounter("x").Add(7)
+		require.Equal(t, []Usage{{Name: "x", Bytes: 7}}, session.TakeUnloggedUsage())
+		var builder *AudienceBuilder
+		var audience Audience
+		for index, runStep := range []func(){
+			func() { builder = NewAudienceBuilder(AudienceQuery{}, session.Archive) },
+			func() { builder.AddSession(session) },
+			func() { audience = builder.BuildAudience() },
+		} {
+			if index == finishIndex {
+				session.FinishSession()
+			}
+			runStep()
+		}
+		require.EqualValues(t, 7, audience.Total.Bytes, "the session ends before step %d", finishIndex)
+		require.Empty(t, session.Archive.builders)
+	}
 }

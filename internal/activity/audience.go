@@ -58,6 +58,10 @@ type AudienceBuilder struct {
 	groups            map[string]*groupCount
 	unattributedBytes uint64
 	sessionCount      int
+	archive           *Archive
+	// visited has the arguments of AddSession, and archived what other sessions have moved to the archive meanwhile. Archive.mutex guards both.
+	visited  map[*Session]bool
+	archived []Usage
 }
 
 type groupCount struct {
@@ -65,15 +69,43 @@ type groupCount struct {
 	lastViewer int // A value of AudienceBuilder.sessionCount.
 }
 
-// NewAudienceBuilder returns a builder without sessions.
-func NewAudienceBuilder(query AudienceQuery) *AudienceBuilder {
-	return &AudienceBuilder{query: query, total: groupCount{Group: Group{Name: query.Prefix}}, groups: map[string]*groupCount{}}
+// NewAudienceBuilder returns a builder with the bytes in archive. The caller must call Close.
+// The builder counts each byte once, also if its session moves it to archive before BuildAudience.
+func NewAudienceBuilder(query AudienceQuery, archive *Archive) *AudienceBuilder {
+	builder := &AudienceBuilder{
+		query: query, total: groupCount{Group: Group{Name: query.Prefix}}, groups: map[string]*groupCount{}, archive: archive, visited: map[*Session]bool{},
+	}
+	archive.mutex.Lock()
+	defer archive.mutex.Unlock()
+	archive.dropPeriodsLocked(time.Now())
+	for _, p := range archive.periods {
+		builder.unattributedBytes += p.unattributedBytes
+		for name, byteCount := range p.bytesByName {
+			builder.addUsage(Usage{Name: name, Bytes: byteCount})
+		}
+	}
+	archive.builders = append(archive.builders, builder)
+	return builder
+}
+
+// Close detaches the builder from its archive. Later calls do nothing.
+func (builder *AudienceBuilder) Close() {
+	builder.archive.mutex.Lock()
+	defer builder.archive.mutex.Unlock()
+	builder.archive.builders = slices.DeleteFunc(builder.archive.builders, func(other *AudienceBuilder) bool { return other == builder })
 }
 
 // AddSession must be called once for each open session.
 func (builder *AudienceBuilder) AddSession(session *Session) {
 	builder.sessionCount++
-	session.VisitUsages(builder.addUsage)
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if len(session.usages) > 0 {
+		builder.archive.mutex.Lock()
+		builder.visited[session] = true
+		builder.archive.mutex.Unlock()
+		session.visitUsagesLocked(builder.addUsage)
+	}
 }
 
 func (builder *AudienceBuilder) addUsage(added Usage) {
@@ -105,6 +137,10 @@ func truncateSegments(name string, segmentCount int) string {
 
 // BuildAudience returns the groups in name order.
 func (builder *AudienceBuilder) BuildAudience() Audience {
+	builder.Close()
+	for _, added := range builder.archived {
+		builder.addUsage(added)
+	}
 	audience := Audience{Total: builder.total.Group, Groups: make([]Group, 0, len(builder.groups)), UnattributedBytes: builder.unattributedBytes}
 	for _, count := range builder.groups {
 		audience.Groups = append(audience.Groups, count.Group)
@@ -115,8 +151,9 @@ func (builder *AudienceBuilder) BuildAudience() Audience {
 
 // Archive keeps the bytes that sessions no longer keep. It is safe for concurrent use.
 type Archive struct {
-	mutex   sync.Mutex
-	periods []*period // Oldest first.
+	mutex    sync.Mutex // It is taken after that of a Session.
+	periods  []*period  // Oldest first.
+	builders []*AudienceBuilder
 }
 
 type period struct {
@@ -126,10 +163,15 @@ type period struct {
 	unattributedBytes uint64
 }
 
-// AddUsages records usages that have finished at now.
-func (a *Archive) AddUsages(usages []Usage, now time.Time) {
+// addUsages records the usages that session has finished at now.
+func (a *Archive) addUsages(session *Session, usages []Usage, now time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for _, builder := range a.builders {
+		if !builder.visited[session] {
+			builder.archived = append(builder.archived, usages...)
+		}
+	}
 	if a.dropPeriodsLocked(now); len(a.periods) == 0 || now.Sub(a.periods[len(a.periods)-1].startTime) >= periodDuration {
 		a.periods = append(a.periods, &period{startTime: now, bytesByName: map[string]uint64{}})
 	}
@@ -149,17 +191,4 @@ func (a *Archive) AddUsages(usages []Usage, now time.Time) {
 
 func (a *Archive) dropPeriodsLocked(now time.Time) {
 	a.periods = slices.DeleteFunc(a.periods, func(p *period) bool { return now.Sub(p.startTime) >= Retention+periodDuration })
-}
-
-// AddArchive precedes AddSession, so that a session which ends meanwhile is not counted twice.
-func (builder *AudienceBuilder) AddArchive(archive *Archive, now time.Time) {
-	archive.mutex.Lock()
-	defer archive.mutex.Unlock()
-	archive.dropPeriodsLocked(now)
-	for _, p := range archive.periods {
-		builder.unattributedBytes += p.unattributedBytes
-		for name, byteCount := range p.bytesByName {
-			builder.addUsage(Usage{Name: name, Bytes: byteCount})
-		}
-	}
 }

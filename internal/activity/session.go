@@ -58,18 +58,22 @@ type Report struct {
 
 // Owner takes the names that a Session no longer keeps.
 type Owner interface {
-	// HandleOverflow is called without the session's mutex, and must not block.
+	// HandleOverflow gets only the bytes that no earlier report had. It is called without the session's mutex, and must not block.
 	HandleOverflow(report Report)
 }
 
 type usage struct {
 	subscriptionCount int
 	payloadBytes      atomic.Uint64
+	// loggedBytes is the part of payloadBytes that TakeUnloggedUsage has returned.
+	loggedBytes uint64
 }
 
-// Session is safe for concurrent use. Owner must be set before any call.
+// Session is safe for concurrent use. Owner and Archive must be set before any call.
 type Session struct {
 	Owner Owner
+	// Archive takes the bytes of the names that the session no longer keeps.
+	Archive *Archive
 
 	mutex    sync.Mutex
 	usages   map[string]*usage
@@ -131,19 +135,44 @@ func (s *Session) unlockAndOverflow() {
 		report.Published, s.published = s.published, nil
 	}
 	if !s.isFinished && s.finishedCount >= max(maxFinishedNames, len(s.usages)/4) {
-		for name, finished := range s.usages {
-			if finished.subscriptionCount == 0 {
-				byteCount := finished.payloadBytes.Load()
-				report.Subscribed, s.reportedBytes = append(report.Subscribed, Usage{Name: name, Bytes: byteCount}), s.reportedBytes+byteCount
-				delete(s.usages, name)
-			}
-		}
-		s.finishedCount = 0
+		report.Subscribed, s.finishedCount = s.archiveUsagesLocked(false), 0
 	}
 	s.mutex.Unlock()
 	if len(report.Published)+len(report.Subscribed) > 0 {
 		s.Owner.HandleOverflow(report)
 	}
+}
+
+// archiveUsagesLocked moves the names without a subscription, or all of them, to the archive. It returns their unlogged bytes.
+func (s *Session) archiveUsagesLocked(includesSubscribed bool) (unlogged []Usage) {
+	var archived []Usage
+	for name, finished := range s.usages {
+		if includesSubscribed || finished.subscriptionCount == 0 {
+			byteCount := finished.payloadBytes.Load()
+			archived, unlogged = append(archived, Usage{Name: name, Bytes: byteCount}), append(unlogged, Usage{Name: name, Bytes: byteCount - finished.loggedBytes})
+			s.reportedBytes += byteCount
+			delete(s.usages, name)
+		}
+	}
+	if len(archived) > 0 {
+		s.Archive.addUsages(s, archived, time.Now())
+	}
+	return unlogged
+}
+
+// TakeUnloggedUsage returns the bytes of each name since its previous call. No later report for the access log has them.
+func (s *Session) TakeUnloggedUsage() (unlogged []Usage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished {
+		return nil
+	}
+	for name, current := range s.usages {
+		if byteCount := current.payloadBytes.Load(); byteCount > current.loggedBytes {
+			unlogged, current.loggedBytes = append(unlogged, Usage{Name: name, Bytes: byteCount - current.loggedBytes}), byteCount
+		}
+	}
+	return unlogged
 }
 
 // RecordWatch records a request for the announcements under prefix.
@@ -194,14 +223,8 @@ func (s *Session) HasUsageUnder(prefix string) (hasUsage bool) {
 	return hasUsage
 }
 
-// FinishSession is BuildReport, after which the session reports no usage, so that none is counted twice.
-func (s *Session) FinishSession() (report Report, totalBytes uint64) {
-	report, totalBytes = s.buildReport(true)
-	for index := range report.Subscribed {
-		report.Subscribed[index].Subscriptions = 0
-	}
-	return report, totalBytes
-}
+// FinishSession is BuildReport with only the unlogged bytes of each name. It moves all usage to the archive.
+func (s *Session) FinishSession() (report Report, totalBytes uint64) { return s.buildReport(true) }
 
 // BuildReport returns what has not overflowed, with the most bytes first, and the sum of Usage.Bytes since the session began.
 func (s *Session) BuildReport() (report Report, totalBytes uint64) { return s.buildReport(false) }
@@ -209,11 +232,13 @@ func (s *Session) BuildReport() (report Report, totalBytes uint64) { return s.bu
 func (s *Session) buildReport(isLast bool) (report Report, totalBytes uint64) {
 	s.mutex.Lock()
 	report = Report{Watched: slices.Clone(s.watched), Published: slices.Clone(s.published), Refusals: slices.Clone(s.refusals)}
+	if isLast {
+		report.Subscribed, s.isFinished = s.archiveUsagesLocked(true), true
+	}
 	totalBytes = s.reportedBytes
 	s.visitUsagesLocked(func(visited Usage) {
 		report.Subscribed, totalBytes = append(report.Subscribed, visited), totalBytes+visited.Bytes
 	})
-	s.isFinished = s.isFinished || isLast
 	s.mutex.Unlock()
 	slices.SortFunc(report.Subscribed, func(a, b Usage) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name)) })
 	return report, totalBytes

@@ -1,6 +1,7 @@
 package logging
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ const (
 	// maxQueuedAccessBytes holds the records of 100,000 sessions that end together.
 	maxQueuedAccessBytes = 64 << 20
 	accessFlushTimeout   = 2 * time.Second
+	// writeRetryDelay follows a failed write, such as on a full disk.
+	writeRetryDelay = 100 * time.Millisecond
 )
 
 // AccessLog appends JSON objects to a file, one per line, without blocking. It is safe for concurrent use.
@@ -25,6 +28,12 @@ type AccessLog struct {
 	writer       queuedWriter
 	droppedCount atomic.Uint64
 	isEnabled    atomic.Bool
+	// isFailing is set while a write is being retried, and needsSync from a write until SyncFile.
+	isFailing, needsSync atomic.Bool
+	// lastFile is that of the latest write. It belongs to the writer's goroutine.
+	lastFile *os.File
+	// writeFile is (*os.File).Write except in tests.
+	writeFile func(*os.File, []byte) (int, error)
 
 	fileMutex sync.Mutex // It is not held during a write, which can block.
 	file      *os.File
@@ -32,7 +41,7 @@ type AccessLog struct {
 
 // NewAccessLog returns a log that is off until ReplaceFile.
 func NewAccessLog() *AccessLog {
-	l := &AccessLog{}
+	l := &AccessLog{writeFile: (*os.File).Write}
 	l.writer = queuedWriter{
 		destination: writerFunc(l.writeToFile), maxBytes: maxQueuedAccessBytes, droppedCount: &l.droppedCount,
 		dropFormat: `{"time":"%s","event":"dropped","count":%d}` + "\n",
@@ -84,14 +93,78 @@ func (l *AccessLog) ReplaceFile(file *os.File) {
 	}
 }
 
-func (l *AccessLog) writeToFile(data []byte) (int, error) {
-	for {
-		l.fileMutex.Lock()
-		file := l.file
-		l.fileMutex.Unlock()
-		if byteCount, err := file.Write(data); byteCount > 0 || !errors.Is(err, os.ErrClosed) || !l.isEnabled.Load() {
-			return byteCount, err
+func (l *AccessLog) getFile() *os.File {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	return l.file
+}
+
+// writeToFile retries until a file has taken all of record, or the log is off. Later records wait in the queue.
+func (l *AccessLog) writeToFile(record []byte) (int, error) {
+	defer l.isFailing.Store(false)
+	for remainder := record; ; {
+		file := l.getFile()
+		if file == nil {
+			return 0, os.ErrClosed
 		}
+		if file != l.lastFile {
+			remainder, l.lastFile = selectRemainder(file, record, remainder), file
+		}
+		byteCount, err := l.writeFile(file, remainder)
+		if l.needsSync.Store(true); err == nil {
+			return len(record), nil
+		}
+		if remainder = remainder[byteCount:]; !errors.Is(err, os.ErrClosed) {
+			l.isFailing.Store(true)
+			time.Sleep(writeRetryDelay)
+		}
+	}
+}
+
+// selectRemainder returns what a newly opened file needs of record, of which an earlier file has taken all but remainder.
+// It completes the file's last line if that is the same record, and otherwise ends a partial line, such as that of a crash.
+func selectRemainder(file *os.File, record, remainder []byte) []byte {
+	written := record[:max(0, len(record)-len(remainder))]
+	tail := readTail(file, max(1, len(written)))
+	if len(written) > 0 && bytes.Equal(tail, written) {
+		return remainder
+	}
+	if len(written) == len(record)-1 { // The earlier file has valid JSON, which must not count twice.
+		record = nil
+	}
+	if len(tail) > 0 && tail[len(tail)-1] != '\n' {
+		return append([]byte{'\n'}, record...)
+	}
+	return record
+}
+
+// readTail returns up to maxBytes from the end of a regular file, and nothing if it cannot be read.
+func readTail(file *os.File, maxBytes int) []byte {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	reader, err := os.Open(file.Name()) // file is write-only, so that it can be a named pipe.
+	if err != nil {
+		return nil
+	}
+	defer reader.Close()
+	tail := make([]byte, min(int64(maxBytes), info.Size()))
+	byteCount, _ := reader.ReadAt(tail, info.Size()-int64(len(tail)))
+	return tail[:byteCount]
+}
+
+// HasBacklog reports whether the file fails, or half of the queue is in use.
+func (l *AccessLog) HasBacklog() bool {
+	l.writer.mutex.Lock()
+	defer l.writer.mutex.Unlock()
+	return l.isFailing.Load() || l.writer.queuedBytes > l.writer.maxBytes/2
+}
+
+// SyncFile waits a short time for the queued records, and makes those that are written survive a crash of the host. It can block.
+func (l *AccessLog) SyncFile() {
+	if l.writer.flushRecords(accessFlushTimeout); l.needsSync.Swap(false) {
+		_ = l.getFile().Sync() // It fails for a pipe, and for a log that is off.
 	}
 }
 
@@ -108,11 +181,12 @@ func (l *AccessLog) WriteRecord(record any) {
 	_, _ = l.writer.Write(append(encoded, '\n'))
 }
 
-// CountDroppedRecords returns how many records were lost because the file was too slow or has failed.
+// CountDroppedRecords returns how many records were lost because the file was slow or failed until the queue was full.
 func (l *AccessLog) CountDroppedRecords() uint64 { return l.droppedCount.Load() }
 
-// Close waits a short time for the queued records, and turns the log off.
-func (l *AccessLog) Close() {
-	l.writer.flushRecords(accessFlushTimeout)
+// Close waits a short time for the queued records, and turns the log off. It returns the number of lost records that the file does not report.
+func (l *AccessLog) Close() (lostCount int) {
+	lostCount = l.writer.flushRecords(accessFlushTimeout)
 	l.ReplaceFile(nil)
+	return lostCount
 }

@@ -90,8 +90,9 @@ func (w *queuedWriter) writeRecords() {
 	}
 	for len(w.records) > 0 {
 		record := w.records[0]
-		w.records, w.queuedBytes = w.records[1:], w.queuedBytes-len(record)
-		if err := writeUnlocked(record); err != nil {
+		w.queuedBytes -= len(record)
+		err := writeUnlocked(record)
+		if w.records = w.records[1:]; err != nil {
 			w.dropRecordLocked()
 		} else if count := w.unreportedCount; count > 0 && len(w.records) == 0 {
 			report := fmt.Appendf(nil, w.dropFormat, time.Now().Format(time.RFC3339), count)
@@ -104,7 +105,8 @@ func (w *queuedWriter) writeRecords() {
 	w.records, w.finished = nil, nil
 }
 
-func (w *queuedWriter) flushRecords(timeout time.Duration) {
+// flushRecords returns the number of records that are neither written nor reported as dropped.
+func (w *queuedWriter) flushRecords(timeout time.Duration) (missingCount int) {
 	w.mutex.Lock()
 	finished := w.finished
 	w.mutex.Unlock()
@@ -114,4 +116,7 @@ func (w *queuedWriter) flushRecords(timeout time.Duration) {
 		case <-time.After(timeout):
 		}
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.records) + w.unreportedCount
 }

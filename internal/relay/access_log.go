@@ -12,10 +12,16 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
+// A session's bytes are logged once maxUnloggedAge has passed, at the next usageLogInterval. A crash thus loses less than a minute.
+const (
+	maxUnloggedAge   = 45 * time.Second
+	usageLogInterval = 10 * time.Second
+)
+
 // accessRecord is one line of the access log.
 type accessRecord struct {
 	Time time.Time `json:"time"`
-	// Event is "end", or "names" for those that a long session no longer keeps.
+	// Event is "end", or "names" for the names and bytes of a session that is still open.
 	Event   string `json:"event"`
 	Relay   string `json:"relay"`
 	Address string `json:"address"`
@@ -44,21 +50,52 @@ func (c *client) newAccessRecord(event string) accessRecord {
 
 // HandleOverflow implements activity.Owner.
 func (c *client) HandleOverflow(report activity.Report) {
-	if len(report.Subscribed) > 0 {
-		c.relay.usageArchive.AddUsages(report.Subscribed, time.Now())
-	}
 	if c.relay.accessLog.IsEnabled() {
 		c.relay.accessLog.WriteRecord(namesRecord{c.newAccessRecord("names"), c.formatSessionID(), report})
+	}
+}
+
+// logUsagePeriodically returns when the relay is closed.
+func (r *Relay) logUsagePeriodically() {
+	ticker := time.NewTicker(usageLogInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.closed:
+			return
+		case <-ticker.C:
+		}
+		if r.accessLog.IsEnabled() {
+			r.logDueUsage()
+			r.accessLog.SyncFile()
+		}
+	}
+}
+
+// logDueUsage leaves the bytes in their sessions while the log has a backlog, where they take no further memory and cannot be dropped.
+func (r *Relay) logDueUsage() {
+	now := time.Now()
+	pacer := queryPacer(now)
+	for _, c := range r.listClients() {
+		if now.Sub(c.usageLoggedAt) < maxUnloggedAge || r.accessLog.HasBacklog() {
+			continue
+		}
+		c.usageLoggedAt = now
+		c.usageMutex.Lock()
+		if unlogged := c.activity.TakeUnloggedUsage(); len(unlogged) > 0 {
+			c.HandleOverflow(activity.Report{Subscribed: unlogged})
+		}
+		c.usageMutex.Unlock()
+		pacer.pauseIfDue()
 	}
 }
 
 // finishActivity is called when the session has ended, while c is still in Relay.clients.
 func (c *client) finishActivity() {
 	c.finishOnce.Do(func() {
+		c.usageMutex.Lock()
+		defer c.usageMutex.Unlock()
 		report, frameBytes := c.activity.FinishSession()
-		if len(report.Subscribed) > 0 {
-			c.relay.usageArchive.AddUsages(report.Subscribed, time.Now())
-		}
 		if roundTrip := c.listenerSession.GetStatistics().SmoothedRoundTrip; roundTrip > 0 {
 			c.relay.histograms.ClientRoundTrip.Update(roundTrip.Seconds())
 		}
@@ -95,7 +132,9 @@ func (r *Relay) CloseAccessLog() {
 	for _, c := range r.listClients() {
 		c.finishActivity()
 	}
-	r.accessLog.Close()
+	if lostCount := r.accessLog.Close(); lostCount > 0 {
+		r.logger.Error("the access log lacks records that its file has not taken before the exit", "count", lostCount)
+	}
 }
 
 func (r *Relay) listClients() []*client {

@@ -24,6 +24,10 @@ type clientActivity struct {
 	sessionID  uint64
 	startTime  time.Time
 	finishOnce sync.Once
+	// usageMutex makes the end of the session wait for a record of its bytes, which the exit would otherwise overtake.
+	usageMutex sync.Mutex
+	// usageLoggedAt belongs to Relay.logUsagePeriodically.
+	usageLoggedAt time.Time
 	// publisherRecord is shared by the session's entries in the history. Relay.mutex guards it.
 	publisherRecord *activity.Publisher
 	// namePublisher has opened client.publisher, and reports a block. Relay.mutex guards it.
@@ -33,6 +37,7 @@ type clientActivity struct {
 // startActivity precedes all other use of c.activity.
 func (c *client) startActivity() {
 	c.activity.Owner, c.owningClient, c.sessionID, c.startTime = c, c, rand.Uint64(), time.Now()
+	c.activity.Archive, c.usageLoggedAt = &c.relay.usageArchive, c.startTime
 }
 
 // recordWatch takes a prefix relative to the root, and whether the grant covers any name under it.
@@ -78,8 +83,8 @@ func (c *client) describeActivity(report activity.Report, frameBytes uint64) *ad
 
 // GetAudience implements admin.Source.
 func (r *Relay) GetAudience(ctx context.Context, query activity.AudienceQuery) (activity.Audience, error) {
-	builder := activity.NewAudienceBuilder(query)
-	builder.AddArchive(&r.usageArchive, time.Now())
+	builder := activity.NewAudienceBuilder(query, &r.usageArchive)
+	defer builder.Close()
 	if err := r.visitClients(ctx, func(c *client) { builder.AddSession(&c.activity) }); err != nil {
 		return activity.Audience{}, err
 	}
