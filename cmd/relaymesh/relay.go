@@ -59,8 +59,8 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if err := udploop.CheckBufferLimits(); err != nil && !settings.Dev {
 		logger.Warn("the kernel grants small socket buffers, so a busy relay will drop packets", "error", err)
 	}
-	manager := serviceManager{logger}
-	go manager.reportStates(ctx, running.GetState)
+	manager := &serviceManager{logger: logger}
+	go manager.reportStates(ctx, running)
 	adminContext, stopAdmin := context.WithCancel(context.WithoutCancel(ctx)) // It reports the drain.
 	defer stopAdmin()
 	adminResult, drainResult := make(chan error, 1), make(chan error, 1)

@@ -3,20 +3,25 @@ package main
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const statePollInterval = 250 * time.Millisecond
 
 // serviceManager sends the messages of sd_notify(3). It does nothing unless systemd has set NOTIFY_SOCKET.
-type serviceManager struct{ logger *slog.Logger }
+type serviceManager struct {
+	logger     *slog.Logger
+	hasStarted atomic.Bool
+}
 
-func (m serviceManager) sendMessage(message string) (isSent bool) {
+func (m *serviceManager) sendMessage(message string) (isSent bool) {
 	isSent, err := daemon.SdNotify(false, message)
 	if err != nil {
 		m.logger.Warn("notifying systemd failed", "error", err)
@@ -24,26 +29,31 @@ func (m serviceManager) sendMessage(message string) (isSent bool) {
 	return isSent
 }
 
-// reportStates sends each new result of getState until ctx is done. The start is complete once the relay no longer
-// waits for a table. That includes an isolated relay, which systemd would otherwise restart for as long as its peers are down.
-func (m serviceManager) reportStates(ctx context.Context, getState func() admin.State) {
-	state, hasStarted := admin.StateSynchronizing, false
+// reportStates sends each new state of running until ctx is done, and READY=1 once it has started.
+func (m *serviceManager) reportStates(ctx context.Context, running *relay.Relay) {
+	state := admin.StateSynchronizing
 	if !m.sendMessage("STATUS=" + string(state)) {
 		return
 	}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, statePollInterval) {
-		if current := getState(); current != state {
+		isStartComplete := !m.hasStarted.Load() && running.HasStarted()
+		if current := running.GetState(); current != state {
 			state = current
 			m.sendMessage("STATUS=" + string(state))
-			hasStarted = hasStarted || m.sendMessage(daemon.SdNotifyReady)
+		}
+		if isStartComplete {
+			m.hasStarted.Store(true) // A reload can follow the message at once.
+			m.hasStarted.Store(m.sendMessage(daemon.SdNotifyReady))
 		}
 	}
 	m.sendMessage(daemon.SdNotifyStopping + "\nSTATUS=" + string(admin.StateDraining))
 }
 
-// reportReload calls reload between the two messages for which `systemctl reload` waits.
-func (m serviceManager) reportReload(reload func()) {
-	m.sendMessage(daemon.SdNotifyReloading + "\n" + daemon.SdNotifyMonotonicUsec())
+// reportReload calls reload between the two messages for which `systemctl reload` waits. The second would complete a start, so it sends none before that.
+func (m *serviceManager) reportReload(reload func()) {
+	if m.hasStarted.Load() {
+		m.sendMessage(daemon.SdNotifyReloading + "\n" + daemon.SdNotifyMonotonicUsec())
+		defer m.sendMessage(daemon.SdNotifyReady)
+	}
 	reload()
-	m.sendMessage(daemon.SdNotifyReady)
 }

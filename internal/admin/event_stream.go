@@ -23,6 +23,7 @@ func (e sourceEndpoints) serveEvents(writer http.ResponseWriter, request *http.R
 	query, controller := request.URL.Query(), http.NewResponseController(writer)
 	selection := events.Request{
 		Prefix: v1.NormalizePath(query.Get("prefix")), Position: cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("position")),
+		HasFastHeartbeats: query.Get("heartbeat") == "fast",
 	}
 	usesServerSentEvents := strings.Contains(request.Header.Get("Accept"), serverSentEventsType)
 	if writer.Header().Set("Content-Type", "application/x-ndjson"); usesServerSentEvents {
@@ -65,6 +66,9 @@ func (e sourceEndpoints) serveEvents(writer http.ResponseWriter, request *http.R
 // OpenEventStream returns the body of /api/events, which ends with ctx.
 func (c Client) OpenEventStream(ctx context.Context, request events.Request) (io.ReadCloser, error) {
 	query := url.Values{"prefix": {request.Prefix}, "position": {request.Position}}
+	if request.HasFastHeartbeats {
+		query.Set("heartbeat", "fast")
+	}
 	response, err := sendRequest(ctx, http.MethodGet, c.Address, "/api/events?"+query.Encode())
 	if err != nil {
 		return nil, err

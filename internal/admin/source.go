@@ -40,7 +40,10 @@ type Source interface {
 }
 
 // APIVersion is the value of Status.APIVersion. Version 1 has events, audiences, histories and the activity of sessions.
-const APIVersion = 1
+const APIVersion = FastHeartbeatAPIVersion
+
+// FastHeartbeatAPIVersion is the first version with events.Request.HasFastHeartbeats and Status.LacksTable.
+const FastHeartbeatAPIVersion = 2
 
 // Controller changes the state of a relay.
 type Controller interface {
@@ -84,6 +87,8 @@ type Status struct {
 	State    State `json:"state,omitempty"`
 	Ready    bool  `json:"ready"`
 	Draining bool  `json:"draining"`
+	// LacksTable is true in any State while the relay is isolated or has not caught up with its peers.
+	LacksTable bool `json:"lacks_table,omitempty"`
 	// NoTransit is true if the relay exports only its own publications.
 	NoTransit bool `json:"no_transit"`
 	// DiscoversPeers is true if the relay chooses links among the addresses of a DNS name, so that they can change at a restart.

@@ -19,7 +19,7 @@ const (
 	TypeHeartbeat     = "heartbeat"
 )
 
-// Values of Event.Cause beside those of an announce.Change.
+// Values of Event.Cause. changeLabels has further ones.
 const (
 	// CauseSnapshot is that of each start in a snapshot.
 	CauseSnapshot = "snapshot"
@@ -27,16 +27,20 @@ const (
 	CauseNoPosition   = "no_position"
 	CausePositionLost = "position_lost"
 	CauseFailover     = "failover"
+	CauseRecovery     = "recovery"
+	CauseMove         = "move"
+	CauseDeparture    = "departure"
+	CauseTimeout      = "timeout"
 )
 
 var changeLabels = [...]struct{ eventType, cause string }{
 	announce.StartPublish:  {TypeStart, "publish"},
 	announce.StartTakeover: {TypeStart, "takeover"},
 	announce.StartFailover: {TypeStart, CauseFailover},
-	announce.StartRecovery: {TypeStart, "recovery"},
-	announce.Move:          {TypeMove, "move"},
-	announce.EndDeparture:  {TypeEnd, "departure"},
-	announce.EndTimeout:    {TypeEnd, "timeout"},
+	announce.StartRecovery: {TypeStart, CauseRecovery},
+	announce.Move:          {TypeMove, CauseMove},
+	announce.EndDeparture:  {TypeEnd, CauseDeparture},
+	announce.EndTimeout:    {TypeEnd, CauseTimeout},
 	announce.EndTakeover:   {TypeEnd, "takeover"},
 	announce.EndBlock:      {TypeEnd, "block"},
 }
@@ -64,6 +68,8 @@ type Event struct {
 	// Relay and State describe the relay that serves the stream, in a heartbeat and at both ends of a snapshot.
 	Relay string `json:"relay,omitempty"`
 	State string `json:"state,omitempty"`
+	// LacksTable is set beside any State while that relay is isolated or has not caught up with its peers.
+	LacksTable bool `json:"lacks_table,omitempty"`
 }
 
 // Record is a change, or a live broadcast.

@@ -13,6 +13,8 @@ import (
 const (
 	// HeartbeatInterval lets a consumer leave a paused or isolated relay before the leases there expire.
 	HeartbeatInterval = 500 * time.Millisecond
+	// FastHeartbeatInterval lets a consumer of several relays tell a paused relay from one that keeps a lease, within the 5 s of an end.
+	FastHeartbeatInterval = 100 * time.Millisecond
 	// batchPause follows each batch. The stream thus takes a small part of a core from a storm, and still carries 100,000 events a second.
 	batchPause = 4 * time.Millisecond
 )
@@ -22,6 +24,8 @@ type Status struct {
 	Relay, State string
 	// LacksNames is set while a snapshot could omit live broadcasts that the relay is about to learn.
 	LacksNames bool
+	// LacksTable is that of Event.
+	LacksTable bool
 	// Elapsed is the relay's clock at Time.
 	Elapsed time.Duration
 	Time    time.Time
@@ -45,6 +49,8 @@ type Request struct {
 	Prefix string
 	// Position is that of the last event that the consumer has, or empty.
 	Position string
+	// HasFastHeartbeats selects FastHeartbeatInterval.
+	HasFastHeartbeats bool
 }
 
 type stream struct {
@@ -70,6 +76,9 @@ func ServeStream(ctx context.Context, feed Feed, request Request, write func([]E
 	}
 	heartbeats := time.NewTicker(HeartbeatInterval)
 	defer heartbeats.Stop()
+	if request.HasFastHeartbeats {
+		heartbeats.Reset(FastHeartbeatInterval)
+	}
 	isReady := make(chan struct{})
 	close(isReady)
 	err := s.sendHeartbeat(ctx)
@@ -101,7 +110,7 @@ func ServeStream(ctx context.Context, feed Feed, request Request, write func([]E
 }
 
 func (s *stream) describeRelay(eventType string) Event {
-	event := Event{Type: eventType, Time: s.status.Time.UTC(), Relay: s.status.Relay, State: s.status.State}
+	event := Event{Type: eventType, Time: s.status.Time.UTC(), Relay: s.status.Relay, State: s.status.State, LacksTable: s.status.LacksTable}
 	if s.snapshotCause == "" {
 		event.Position = s.log.formatPosition(s.sequence)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/events"
@@ -77,7 +78,8 @@ func (f eventFeed) GetStatus(ctx context.Context) (events.Status, error) {
 	return queryCore(ctx, r, func(now time.Duration) events.Status {
 		status := events.Status{
 			Relay: r.initialSettings.Name, State: string(r.getStateLocked()), LacksNames: r.isSynchronizingLocked(),
-			Elapsed: now, Time: time.Now(), RelayNames: map[uint64]string{r.id: r.initialSettings.Name},
+			LacksTable: r.getTableStateLocked() != admin.StateReady,
+			Elapsed:    now, Time: time.Now(), RelayNames: map[uint64]string{r.id: r.initialSettings.Name},
 		}
 		for id, p := range r.peers {
 			status.RelayNames[id] = p.peerName

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 type health struct {
 	isCordoned  bool
 	hasHadTable bool
+	// joiningPeers is nil unless the relay was ready alone, and no peer has brought a table since. It has the peers that have reported none.
+	joiningPeers map[uint64]bool
 	// lacksDocument and lacksKeys are those of source.State, and linkingSince is when the relay first had its list of peers.
 	lacksDocument atomic.Bool
 	lacksKeys     bool
@@ -115,8 +118,16 @@ func (r *Relay) recordPeerLossLocked(p *peer) {
 }
 
 // forgetLostPeersLocked also runs at each tick. An isolated relay keeps them all, or it would be ready without a link.
+// If it lists only itself, it is the whole fleet once the others have closed their sessions.
 func (r *Relay) forgetLostPeersLocked(now time.Duration) {
-	if len(r.health.lostPeers) > 0 && !r.isIsolatedLocked() {
+	if len(r.health.lostPeers) == 0 {
+		return
+	}
+	dialers := slices.Collect(r.iterateDialers)
+	if len(dialers) > 0 && !slices.ContainsFunc(dialers, func(d *dialer) bool { return !d.isOwnAddress }) {
+		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool { return lost.hasClosed })
+	}
+	if !r.isIsolatedLocked() {
 		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool {
 			// One that runs reports the link itself if it still needs that. After a restart it may prefer other addresses of a name.
 			isRunning := now-lost.lostAt >= timing.Lease && r.node.Table.FindParentOwner(lost.ID) != nil

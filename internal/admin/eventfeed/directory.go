@@ -1,4 +1,4 @@
-// Package eventfeed follows the event streams of a fleet's relays as one stream, and delivers that to a webhook.
+// Package eventfeed merges the event streams of several relays into one stream, and delivers that to a webhook.
 package eventfeed
 
 import (
@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// CauseResync is that of a difference between the earlier events and a later snapshot. Its real cause and time are unknown.
+	// CauseResync is that of a difference between the earlier events and a later state. Its real cause and time are unknown.
 	CauseResync = "resync"
 
 	// Within these times, every relay has an end or a start that one relay has had: promises 1 and 2.
@@ -18,153 +18,274 @@ const (
 	startPropagation = 3 * time.Second
 )
 
-// entry is the last event of a name that was output.
-type entry struct {
-	events.Event
-	outputAt time.Time
-	// generation is the number of snapshots when the stream last agreed with the event.
-	generation int
-}
-
-func (e entry) isLive() bool { return e.Type == events.TypeStart || e.Type == events.TypeMove }
-
-// directory outputs the first snapshot as it is, and of each later one only the differences. It has no I/O.
-//
-// The relay of a later snapshot may be behind the earlier one. An event that would undo a recent one therefore waits until
-// that relay must have caught up, so that a change of relays causes no reappearance and no false end.
+// directory merges streams. A name is live while a counted stream has it, until one of them reports its departure.
+// It has no I/O, and is not safe for concurrent use.
 type directory struct {
-	output     func(events.Event)
-	entries    map[string]entry
-	generation int
-	// snapshot is the one that is arriving.
-	snapshot []events.Event
-	// deferred has the stream's latest event of each name that waits.
-	deferred map[string]events.Event
-	// endedNames is in the order of the ends. Their entries are kept for endPropagation.
-	endedNames []endedName
+	output  func(events.Event)
+	streams []*stream
+	// expectedCount is the number of counted streams whose agreement shows that a name is absent.
+	expectedCount int
+	hasSnapshot   bool
+	entries       map[string]*entry
+	// pending has the names whose state can change without a further event.
+	pending map[string]struct{}
+	// gatedNames is in the order in which the gates were set.
+	gatedNames []gatedName
 }
 
-type endedName struct {
-	name    string
-	endedAt time.Time
+type gatedName struct {
+	name  string
+	setAt time.Time
 }
 
 func newDirectory(output func(events.Event)) *directory {
-	return &directory{output: output, entries: map[string]entry{}, deferred: map[string]events.Event{}}
+	return &directory{output: output, entries: map[string]*entry{}, pending: map[string]struct{}{}}
 }
 
 // handleEvent ignores the types that it does not know.
-func (d *directory) handleEvent(event events.Event, now time.Time) {
+func (d *directory) handleEvent(s *stream, event events.Event, now time.Time) {
+	s.recordProgress(event, now)
+	if s.hasSnapshot && event.Position == "" { // The relay has lost the position, so a snapshot is due.
+		s.hasSnapshot, s.isResuming, s.position = false, false, ""
+		d.removeClaims(s)
+		d.reviewStreams(now)
+	}
 	switch event.Type {
 	case events.TypeSnapshotBegin:
-		d.snapshot = []events.Event{event}
+		s.snapshot = []events.Event{event}
 	case events.TypeSnapshotEnd:
-		d.applySnapshot(event, now)
-	case events.TypeHeartbeat:
-		if event.Position != "" { // Otherwise a snapshot is due, and the deferred events are those of a lost stream.
-			d.applyTimeouts(now)
-		}
+		d.applySnapshot(s, event, now)
 	case events.TypeStart, events.TypeEnd, events.TypeMove:
 		if event.Cause == events.CauseSnapshot {
-			d.snapshot = append(d.snapshot, event)
+			s.snapshot = append(s.snapshot, event)
 		} else {
-			d.applyChange(event, now)
+			d.reviewStreams(now)
+			d.applyChange(s, event, now)
 		}
 	}
 }
 
-func (d *directory) applySnapshot(end events.Event, now time.Time) {
-	snapshot := d.snapshot
-	d.snapshot, d.generation = nil, d.generation+1
-	if d.generation == 1 {
-		for _, event := range append(snapshot, end) {
-			d.outputEvent(event, now)
-		}
-		return
+func (d *directory) getEntry(name string) *entry {
+	if d.entries[name] == nil {
+		d.entries[name] = &entry{}
 	}
-	clear(d.deferred)
-	isListed := make(map[string]bool, len(snapshot))
-	for _, event := range snapshot {
-		isListed[event.Name] = true
-	}
-	for name, known := range d.entries {
-		if known.isLive() && !isListed[name] {
-			d.applyChange(createResyncEnd(known.Event, end.Time), now)
+	return d.entries[name]
+}
+
+// applySnapshot outputs the first snapshot as it is, and of each later one only the differences.
+func (d *directory) applySnapshot(s *stream, end events.Event, now time.Time) {
+	for _, event := range s.snapshot {
+		if event.Type == events.TypeStart {
+			e, added := d.getEntry(event.Name), newClaim(s, event, time.Time{})
+			added.cause, added.time = CauseResync, end.Time
+			if e.claims = append(e.claims, added); !d.hasSnapshot {
+				e.live, e.startedAt = added.publication, now
+			}
+		}
+		if !d.hasSnapshot {
+			d.output(event)
 		}
 	}
-	for _, event := range snapshot {
-		if event.Cause = CauseResync; event.Type == events.TypeStart {
-			event.Time = end.Time
-			d.applyChange(event, now)
+	if end.Position = ""; !d.hasSnapshot {
+		d.output(end)
+	}
+	s.snapshot, s.hasSnapshot, d.hasSnapshot = nil, true, true
+	for _, other := range slices.Clone(d.streams) {
+		if !other.isOpen { // Its history would follow the later state of s.
+			d.removeStream(other)
 		}
+	}
+	d.selectCountedStreams(now)
+	d.reconcileNames(slices.Collect(maps.Keys(d.entries)), now)
+}
+
+func (d *directory) removeClaims(s *stream) {
+	for _, e := range d.entries {
+		e.takeClaim(s)
 	}
 }
 
-func createResyncEnd(ended events.Event, at time.Time) events.Event {
-	ended.Type, ended.Cause, ended.Time = events.TypeEnd, CauseResync, at
-	return ended
+// removeStream needs a call of reviewStreams.
+func (d *directory) removeStream(s *stream) {
+	if d.streams = slices.DeleteFunc(d.streams, func(other *stream) bool { return other == s }); s.hasSnapshot {
+		d.removeClaims(s)
+	}
 }
 
-// applyChange outputs what it takes to get from the name's entry to the state after event.
-func (d *directory) applyChange(event events.Event, now time.Time) {
-	known, isKnown := d.entries[event.Name]
-	if isKnown && known.generation != d.generation && mayBeOutdated(event, known, now) {
-		d.deferred[event.Name] = event
-		return
+// closeStream keeps the last stream that has a snapshot, so that it can resume at its position.
+func (d *directory) closeStream(s *stream, now time.Time) {
+	s.isOpen, s.snapshot = false, nil
+	d.reviewStreams(now)
+	if !s.hasSnapshot || slices.ContainsFunc(d.streams, (*stream).isSynchronized) {
+		d.removeStream(s)
 	}
-	delete(d.deferred, event.Name)
+}
+
+func (d *directory) reviewStreams(now time.Time) {
+	if d.selectCountedStreams(now) {
+		d.reconcileNames(slices.Collect(maps.Keys(d.entries)), now)
+	}
+}
+
+// selectCountedStreams counts the streams that keep up with the others. It counts a relay without the table only if none of them has it.
+func (d *directory) selectCountedStreams(now time.Time) (hasChanged bool) {
+	var latest time.Time
+	for _, s := range d.streams {
+		if progress := s.estimateProgress(now); s.isSynchronized() && progress.After(latest) {
+			latest = progress
+		}
+	}
+	hasTable := false
+	for _, s := range d.streams {
+		s.relativeLag = latest.Sub(s.completeUntil)
+		hasTable = hasTable || s.isTimely() && s.health.hasTable
+	}
+	for _, s := range d.streams {
+		isCounted := s.isTimely() && (s.health.hasTable || !hasTable)
+		hasChanged, s.isCounted = hasChanged || isCounted != s.isCounted, isCounted
+	}
+	return hasChanged
+}
+
+func (d *directory) countStreams() (countedCount int) {
+	for _, s := range d.streams {
+		if s.isCounted {
+			countedCount++
+		}
+	}
+	return countedCount
+}
+
+func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
+	e, changed := d.getEntry(event.Name), newClaim(s, event, now)
+	previous := e.takeClaim(s)
+	if event.Type != events.TypeEnd {
+		e.claims = append(e.claims, changed)
+	}
 	switch {
+	case !s.isCounted:
+	case event.Type == events.TypeMove && e.isLive() && e.live.equals(previous.publication):
+		d.setGate(event.Name, e, s, event.Cause, now)
+		d.outputStart(event.Name, e, events.TypeMove, changed, now)
 	case event.Type == events.TypeEnd:
-		if known.isLive() {
-			event.Origin, event.OriginID, event.PublicationID, event.Run = known.Origin, known.OriginID, known.PublicationID, known.Run
-			d.outputEvent(event, now)
+		if e.live.equals(changed.publication) {
+			e.reportedEnd = &changed
+			e.recordDispute()
 		}
-		return
-	case !known.isLive():
-		if event.Type == events.TypeMove {
-			event.Type, event.Cause = events.TypeStart, CauseResync
+		if event.Cause == events.CauseDeparture {
+			d.applyDeparture(event.Name, e, changed, now)
 		}
-	case event.PublicationID == known.PublicationID && event.OriginID == known.OriginID:
-		known.generation = d.generation
-		d.entries[event.Name] = known
+	}
+	d.reconcileName(event.Name, now)
+}
+
+// applyDeparture needs no agreement, because only the origin causes a departure.
+func (d *directory) applyDeparture(name string, e *entry, departure claim, now time.Time) {
+	if e.live.equals(departure.publication) {
+		d.outputEnd(name, e, departure, now)
+	} else if e.gate == nil {
+		e.gate, d.gatedNames = &gate{setAt: now, reporter: departure.stream, maxID: departure.id}, append(d.gatedNames, gatedName{name, now})
+	}
+	if !slices.Contains(e.gate.departedIDs, departure.id) {
+		e.gate.departedIDs = append(e.gate.departedIDs[max(0, len(e.gate.departedIDs)-maxDepartedIDs+1):], departure.id)
+	}
+}
+
+func (d *directory) reconcileNames(names []string, now time.Time) {
+	for _, name := range names {
+		d.reconcileName(name, now)
+	}
+}
+
+// reconcileName outputs what it takes to get from the last output of name to the state of the counted streams.
+func (d *directory) reconcileName(name string, now time.Time) {
+	e := d.entries[name]
+	if e == nil {
+		delete(d.pending, name)
 		return
-	case event.Type == events.TypeMove && known.generation == d.generation, event.PublicationID == known.PublicationID, event.Run.Continues(known.Run):
-		event.Type = events.TypeMove
-	default:
-		d.outputEvent(createResyncEnd(known.Event, event.Time), now)
-		event.Type = events.TypeStart
 	}
-	d.outputEvent(event, now)
+	if e.reportedEnd != nil && now.Sub(e.reportedEnd.receivedAt) >= silenceTimeout {
+		e.reportedEnd = nil // Another relay has kept the publication, so the end says nothing about the publisher.
+	}
+	if e.isLive() {
+		d.reviewPublication(name, e, now)
+	}
+	next, isGated := e.selectClaim(now)
+	if !e.isLive() && next != nil {
+		d.outputStart(name, e, events.TypeStart, *next, now)
+	}
+	if isGated || e.reportedEnd != nil || !e.absentSince.IsZero() {
+		d.pending[name] = struct{}{}
+	} else if delete(d.pending, name); !e.isLive() && e.gate == nil && len(e.claims) == 0 {
+		delete(d.entries, name)
+	}
 }
 
-// mayBeOutdated reports whether a relay that lacks the event of known could have sent event.
-func mayBeOutdated(event events.Event, known entry, now time.Time) bool {
-	age := now.Sub(known.outputAt)
-	if known.isLive() {
-		return age < startPropagation && (event.PublicationID < known.PublicationID || event.Type == events.TypeEnd && event.Cause == CauseResync)
+// reviewPublication ends or moves e.live if that is due.
+func (d *directory) reviewPublication(name string, e *entry, now time.Time) {
+	isClaimed := e.isClaimed()
+	if isClaimed {
+		e.absentSince = time.Time{}
+	} else if e.absentSince.IsZero() {
+		e.absentSince = now
 	}
-	return age < endPropagation && event.Type != events.TypeEnd && event.PublicationID <= known.PublicationID &&
-		(event.Cause != events.CauseFailover || event.PublicationID == known.PublicationID)
+	next, _ := e.selectClaim(now)
+	isReplaced := next != nil && (next.id > e.live.id || next.id == e.live.id && !isClaimed && !next.equals(e.live))
+	switch countedCount := d.countStreams(); {
+	case isReplaced && (next.id == e.live.id || next.run.Continues(e.live.run)):
+		d.setGate(name, e, next.stream, next.cause, now)
+		moved := *next
+		if moved.cause != CauseResync {
+			moved.cause = events.CauseMove
+		}
+		d.outputStart(name, e, events.TypeMove, moved, now)
+	case e.reportedEnd != nil && (isReplaced || !isClaimed):
+		d.outputEnd(name, e, *e.reportedEnd, now)
+	case isReplaced:
+		d.outputEnd(name, e, claim{stream: next.stream, cause: CauseResync, time: next.time}, now)
+	case isClaimed || countedCount == 0:
+	// No relay has seen an end. A further stream can have the name, or its start can be on the way.
+	case now.Sub(e.absentSince) >= startPropagation || countedCount >= d.expectedCount && now.Sub(e.startedAt) >= startPropagation:
+		absentSince := e.absentSince
+		d.outputEnd(name, e, claim{cause: CauseResync, time: now.UTC().Truncate(time.Millisecond)}, now)
+		e.gate.setAt = absentSince
+	}
 }
 
-func (d *directory) outputEvent(event events.Event, now time.Time) {
-	event.Position = "" // It means nothing beside the events of another relay.
-	if event.Type == events.TypeEnd {
-		d.endedNames = append(d.endedNames, endedName{event.Name, now})
+// setGate precedes the end or the move of e.live.
+func (d *directory) setGate(name string, e *entry, reporter *stream, cause string, now time.Time) {
+	if e.gate == nil {
+		e.gate = &gate{}
 	}
-	if event.Type != events.TypeSnapshotBegin && event.Type != events.TypeSnapshotEnd {
-		d.entries[event.Name] = entry{event, now, d.generation}
-	}
-	d.output(event)
+	e.gate.setAt, e.gate.reporter, e.gate.cause, e.gate.maxID = now, reporter, cause, max(e.gate.maxID, e.live.id)
+	d.gatedNames = append(d.gatedNames, gatedName{name, now})
 }
 
+func (d *directory) outputEnd(name string, e *entry, end claim, now time.Time) {
+	d.setGate(name, e, end.stream, end.cause, now)
+	end.publication, e.live, e.reportedEnd, e.absentSince = e.live, publication{}, nil, time.Time{}
+	d.output(end.createEvent(events.TypeEnd, name))
+}
+
+func (d *directory) outputStart(name string, e *entry, eventType string, start claim, now time.Time) {
+	if eventType == events.TypeStart && start.cause == events.CauseMove {
+		start.cause = CauseResync
+	}
+	e.live, e.startedAt, e.reportedEnd, e.absentSince = start.publication, now, nil, time.Time{}
+	d.output(start.createEvent(eventType, name))
+}
+
+// applyTimeouts must be called at least every reviewInterval.
 func (d *directory) applyTimeouts(now time.Time) {
-	for _, name := range slices.Sorted(maps.Keys(d.deferred)) {
-		d.applyChange(d.deferred[name], now)
+	d.reviewStreams(now)
+	if !slices.ContainsFunc(d.streams, func(s *stream) bool { return s.isCounted && !s.isResuming }) {
+		return // The gates must outlast the history of a stream that resumes.
 	}
-	for ; len(d.endedNames) > 0 && now.Sub(d.endedNames[0].endedAt) >= endPropagation; d.endedNames = d.endedNames[1:] {
-		if known := d.entries[d.endedNames[0].name]; !known.isLive() && now.Sub(known.outputAt) >= endPropagation {
-			delete(d.entries, d.endedNames[0].name)
+	d.reconcileNames(slices.Sorted(maps.Keys(d.pending)), now)
+	for ; len(d.gatedNames) > 0 && now.Sub(d.gatedNames[0].setAt) >= endPropagation; d.gatedNames = d.gatedNames[1:] {
+		if name := d.gatedNames[0].name; d.entries[name] != nil && d.entries[name].gate.hasExpired(now) {
+			d.entries[name].gate = nil
+			d.reconcileName(name, now)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package eventfeed
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,42 +13,88 @@ import (
 	"github.com/relaymesh/relaymesh/internal/events"
 )
 
-// runScript takes steps such as "start x 5 publish", "snapshot x 5 y 6" and "wait 3s". Publications from 100 on belong to one run.
-// It returns the output after the first snapshot, with the waits.
-func runScript(steps ...string) (output []string) {
-	now := time.Unix(0, 0)
-	d := newDirectory(func(event events.Event) {
-		output = append(output, fmt.Sprint(event.Type, " ", event.Name, " ", event.PublicationID, " ", event.Cause))
-	})
-	sendEvent := func(eventType, name, id, cause string) {
-		event := events.Event{Type: eventType, Name: name, Cause: cause}
-		if _, _ = fmt.Sscan(id, &event.PublicationID); event.PublicationID >= 100 {
-			event.Run = publisher.Run(4)
-		}
-		d.handleEvent(event, now)
+// script drives a directory with one stream, which each snapshot replaces, or with several that its steps name.
+type script struct {
+	*directory
+	now     time.Time
+	named   map[string]*stream
+	paused  map[*stream]bool
+	printed []string
+}
+
+func (s *script) openStream(name string) {
+	if previous := s.named[name]; previous != nil {
+		s.closeStream(previous, s.now)
 	}
+	s.named[name] = &stream{isOpen: true, health: health{hasTable: true, heartbeatInterval: events.FastHeartbeatInterval}}
+	s.streams, s.expectedCount = append(s.streams, s.named[name]), len(s.named)
+}
+
+func (s *script) sendEvent(target *stream, event events.Event) {
+	if event.Time = s.now; event.Cause != events.CauseSnapshot && event.Type != events.TypeSnapshotBegin {
+		event.Position = "a-1"
+	}
+	s.handleEvent(target, event, s.now)
+}
+
+func (s *script) sendChange(target *stream, eventType, name, id, cause string) {
+	event := events.Event{Type: eventType, Name: name, Cause: cause}
+	if _, _ = fmt.Sscan(id, &event.PublicationID); event.PublicationID >= 100 {
+		event.Run = publisher.Run(4)
+	}
+	s.sendEvent(target, event)
+}
+
+func (s *script) advanceTime(duration time.Duration) {
+	for range duration / reviewInterval {
+		s.now = s.now.Add(reviewInterval)
+		for _, open := range s.streams {
+			if open.isSynchronized() && !s.paused[open] {
+				s.sendEvent(open, events.Event{Type: events.TypeHeartbeat})
+			}
+		}
+		s.applyTimeouts(s.now)
+	}
+}
+
+// runScript takes steps such as "start x 5 publish", "b: snapshot x 5 y 6", "b: pause" and "wait 3s". Publications from 100 on belong to one run.
+// It returns the output after the first snapshot, with the waits. The differences of one snapshot are sorted by name.
+func runScript(steps ...string) []string {
+	s := &script{now: time.Unix(0, 0), named: map[string]*stream{}, paused: map[*stream]bool{}}
+	s.directory = newDirectory(func(event events.Event) {
+		s.printed = append(s.printed, fmt.Sprint(event.Type, " ", event.Name, " ", event.PublicationID, " ", event.Cause))
+	})
 	for index, step := range steps {
-		switch words := strings.Fields(step); words[0] {
+		name, words := "a:", strings.Fields(step)
+		if strings.HasSuffix(words[0], ":") {
+			name, words = words[0], words[1:]
+		}
+		switch words[0] {
 		case "wait":
 			duration, _ := time.ParseDuration(words[1])
-			now, output = now.Add(duration), append(output, step)
-			d.handleEvent(events.Event{Type: events.TypeHeartbeat, Position: "a-1"}, now)
+			s.printed = append(s.printed, step)
+			s.advanceTime(duration)
+		case "pause":
+			s.paused[s.named[name]] = true
 		case "snapshot", "partial":
-			d.handleEvent(events.Event{Type: events.TypeSnapshotBegin}, now)
+			s.openStream(name)
+			printedCount := len(s.printed)
+			s.sendEvent(s.named[name], events.Event{Type: events.TypeSnapshotBegin})
 			for words := words[1:]; len(words) > 0; words = words[2:] {
-				sendEvent(events.TypeStart, words[0], words[1], events.CauseSnapshot)
+				s.sendChange(s.named[name], events.TypeStart, words[0], words[1], events.CauseSnapshot)
 			}
 			if words[0] == "snapshot" {
-				d.handleEvent(events.Event{Type: events.TypeSnapshotEnd}, now)
+				s.sendEvent(s.named[name], events.Event{Type: events.TypeSnapshotEnd})
 			}
+			slices.SortStableFunc(s.printed[printedCount:], func(a, b string) int { return strings.Compare(strings.Fields(a)[1], strings.Fields(b)[1]) })
 		default:
-			sendEvent(words[0], words[1], words[2], words[3])
+			s.sendChange(s.named[name], words[0], words[1], words[2], words[3])
 		}
 		if index == 0 {
-			output = nil
+			s.printed = nil
 		}
 	}
-	return output
+	return s.printed
 }
 
 func TestChangeOfRelaysOutputsOnlyRealDifferences(t *testing.T) {
@@ -56,7 +103,7 @@ func TestChangeOfRelaysOutputsOnlyRealDifferences(t *testing.T) {
 		"incomplete snapshot": {[]string{"snapshot x 1 y 2", "wait 9s", "partial x 1", "snapshot x 1 y 2"}, []string{"wait 9s"}},
 		"missed changes": {
 			[]string{"snapshot x 1 y 2 m 100", "wait 9s", "snapshot y 3 z 4 m 101"},
-			[]string{"wait 9s", "end x 1 resync", "end y 2 resync", "start y 3 resync", "start z 4 resync", "move m 101 resync"},
+			[]string{"wait 9s", "move m 101 resync", "end x 1 resync", "end y 2 resync", "start y 3 resync", "start z 4 resync"},
 		},
 		"next relay lacks an end": {
 			[]string{"snapshot x 1", "end x 1 departure", "snapshot x 1", "wait 4s", "end x 1 departure", "wait 9s"},
@@ -88,5 +135,33 @@ func TestChangeOfRelaysOutputsOnlyRealDifferences(t *testing.T) {
 		},
 	} {
 		require.Equal(t, testCase.expected, runScript(testCase.steps...), name)
+	}
+}
+
+func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
+	for name, testCase := range map[string]struct{ steps, expected []string }{
+		"one relay loses the origin": {[]string{"end x 1 timeout", "wait 9s", "start x 1 recovery"}, []string{"wait 9s"}},
+		"both relays lose the origin": {
+			[]string{"end x 1 timeout", "wait 1s", "b: end x 1 timeout", "b: start x 1 recovery", "start x 1 recovery"},
+			[]string{"wait 1s", "end x 1 timeout", "start x 1 recovery"},
+		},
+		"a paused relay delays no end": {[]string{"b: pause", "end x 1 timeout", "wait 400ms"}, []string{"wait 400ms", "end x 1 timeout"}},
+		"a relay repeats a takeover and a failover": {
+			[]string{
+				"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover", "end x 1 departure", "wait 1s",
+				"b: end x 1 takeover", "b: start x 2 takeover", "b: end x 2 departure", "b: start x 1 failover", "b: end x 1 departure", "wait 9s",
+			},
+			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover", "end x 1 departure", "wait 1s", "wait 9s"},
+		},
+		"the departure of another publication ends nothing": {
+			[]string{"end x 1 takeover", "start x 2 takeover", "b: end x 1 departure", "wait 9s"}, []string{"end x 1 takeover", "start x 2 takeover", "wait 9s"},
+		},
+		"a relay lacks a move": {[]string{"move x 2 move", "wait 4s", "b: end x 1 timeout", "wait 9s"}, []string{"move x 2 move", "wait 4s", "wait 9s"}},
+		"a relay lacks a takeover and its end": {
+			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "wait 4s", "b: end x 1 timeout", "wait 9s"},
+			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "wait 4s", "wait 9s"},
+		},
+	} {
+		require.Equal(t, testCase.expected, runScript(append([]string{"snapshot x 1", "b: snapshot x 1"}, testCase.steps...)...), name)
 	}
 }

@@ -24,6 +24,8 @@ func startRelay(t *testing.T, name string, isRefusing *atomic.Bool) (address str
 		switch {
 		case request.URL.Path == "/api/status":
 			_ = json.NewEncoder(writer).Encode(admin.Status{Name: name, State: admin.StateReady, APIVersion: admin.APIVersion})
+		case request.URL.Path == "/api/peers":
+			_ = json.NewEncoder(writer).Encode([]admin.Peer{{State: admin.PeerUp}})
 		case isRefusing.Load():
 			writer.WriteHeader(http.StatusForbidden)
 		default:

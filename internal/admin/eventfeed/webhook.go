@@ -2,6 +2,7 @@ package eventfeed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -14,6 +15,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +43,8 @@ type Webhook struct {
 	MaxBatchSize int
 	Timeout      time.Duration
 	Logger       *slog.Logger
+	// transport is nil except in tests.
+	transport http.RoundTripper
 }
 
 // LoadSecret reads a file with a secret in base64, with or without the prefix whsec_.
@@ -57,39 +61,118 @@ func LoadSecret(path string) ([]byte, error) {
 	return secret, nil
 }
 
+// batch is the content of one request.
+type batch struct {
+	id     string
+	body   []byte
+	events []events.Event
+}
+
+// delivery is the state of DeliverEvents.
+type delivery struct {
+	Webhook
+	client       *http.Client
+	lateAttempts []*lateAttempt
+	// repairs are sent before the queue.
+	repairs []events.Event
+	// attemptEnded signals a result of a late attempt.
+	attemptEnded chan struct{}
+}
+
 // DeliverEvents returns when ctx ends, or when queue is closed and all of it has been delivered.
 func (w Webhook) DeliverEvents(ctx context.Context, queue <-chan events.Event) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	// A redirect would turn the POST into a GET, whose success would lose the batch.
-	client := &http.Client{Transport: httpclient.NewTransport(), Timeout: w.Timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	for first := range queue {
-		body, id := w.takeBatch(first, queue), "msg_"+rand.Text()
-		for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
-			err := w.postBatch(ctx, client, id, body)
-			if err == nil {
-				if attemptCount > 1 {
-					w.Logger.Info("the webhook accepts events again", "attempts", attemptCount)
-				}
-				break
-			}
-			if attemptCount&(attemptCount-1) == 0 && ctx.Err() == nil {
-				w.Logger.Warn("the webhook has not accepted a batch; retrying", "host", w.URL.Host, "attempts", attemptCount, "error", err)
-			}
-			if !wait.Sleep(ctx, delay) {
+	d := &delivery{Webhook: w, attemptEnded: make(chan struct{}, 1), client: &http.Client{
+		Transport: cmp.Or[http.RoundTripper](w.transport, httpclient.NewTransport()), Timeout: w.Timeout + lateAttemptTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	for ctx.Err() == nil {
+		if d.reviewLateAttempts(); len(d.repairs) > 0 {
+			d.deliverBatch(ctx, w.takeBatch(func() (next events.Event, hasMore bool) {
+				next, d.repairs = d.repairs[0], d.repairs[1:]
+				return next, len(d.repairs) > 0
+			}))
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-d.attemptEnded:
+		case event, isOpen := <-queue:
+			if !isOpen {
 				return
 			}
+			isFirst := true
+			d.deliverBatch(ctx, w.takeBatch(func() (next events.Event, hasMore bool) {
+				if !isFirst {
+					event = <-queue
+				}
+				isFirst = false
+				return event, len(queue) > 0
+			}))
 		}
 	}
 }
 
-// takeBatch returns the body for first and the events that are queued behind it.
-func (w Webhook) takeBatch(first events.Event, queue <-chan events.Event) []byte {
-	body := []byte(`{"events":[`)
-	for event, eventCount := first, 1; ; event, eventCount = <-queue, eventCount+1 {
-		encoded, _ := json.Marshal(event) // The times were decoded from JSON, so they can be encoded.
-		if body = append(body, encoded...); len(queue) == 0 || eventCount == w.MaxBatchSize || len(body) >= maxBodyBytes {
-			return append(body, "]}"...)
+// deliverBatch returns when the webhook has accepted b, or ctx has ended.
+func (d *delivery) deliverBatch(ctx context.Context, b batch) {
+	for _, attempt := range d.lateAttempts {
+		attempt.recordLaterEvents(b.events)
+	}
+	for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
+		err := d.runAttempt(ctx, b)
+		if err == nil {
+			if attemptCount > 1 {
+				d.Logger.Info("the webhook accepts events again", "attempts", attemptCount)
+			}
+			return
 		}
-		body = append(body, ',')
+		if attemptCount&(attemptCount-1) == 0 && ctx.Err() == nil {
+			d.Logger.Warn("the webhook has not accepted a batch; retrying", "host", d.URL.Host, "attempts", attemptCount, "error", err)
+		}
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// runAttempt leaves a request open after its timeout, because the backend can still apply it.
+func (d *delivery) runAttempt(ctx context.Context, b batch) error {
+	result := make(chan error, 1)
+	go func() {
+		result <- d.postBatch(ctx, d.client, b.id, b.body)
+		sendSignal(d.attemptEnded)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(d.Timeout):
+		d.reviewLateAttempts()
+		d.lateAttempts = append(d.lateAttempts, newLateAttempt(b.events, result))
+		return fmt.Errorf("no response within --webhook-timeout (%v)", d.Timeout)
+	}
+}
+
+func (d *delivery) reviewLateAttempts() {
+	d.lateAttempts = slices.DeleteFunc(d.lateAttempts, func(attempt *lateAttempt) bool {
+		repairs, hasEnded := attempt.takeRepairs()
+		d.repairs = append(d.repairs, repairs...)
+		return hasEnded
+	})
+}
+
+// takeBatch calls takeEvent at least once.
+func (w Webhook) takeBatch(takeEvent func() (event events.Event, hasMore bool)) batch {
+	b := batch{id: "msg_" + rand.Text(), body: []byte(`{"events":[`)}
+	for {
+		event, hasMore := takeEvent()
+		encoded, _ := json.Marshal(event) // The times were decoded from JSON, so they can be encoded.
+		if b.body, b.events = append(b.body, encoded...), append(b.events, event); !hasMore || len(b.events) == w.MaxBatchSize || len(b.body) >= maxBodyBytes {
+			b.body = append(b.body, "]}"...)
+			return b
+		}
+		b.body = append(b.body, ',')
 	}
 }
 

@@ -9,7 +9,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -57,4 +60,55 @@ func TestWebhookRepeatsEachBatchUntilItIsAccepted(t *testing.T) {
 	require.Equal(t, expected, actual)
 	require.Equal(t, []string{ids[0], ids[0], ids[0], ids[3], ids[3], ids[5]}, ids)
 	require.NotEqual(t, ids[0], ids[3])
+}
+
+// lateBackend applies each request to a directory, also one that it has seen before. It applies the request with lateIndex after a minute.
+type lateBackend struct {
+	lateIndex    int64
+	requestCount atomic.Int64
+	mutex        sync.Mutex
+	names        map[string]bool
+}
+
+func (b *lateBackend) RoundTrip(request *http.Request) (*http.Response, error) {
+	var body struct{ Events []events.Event }
+	err := json.NewDecoder(request.Body).Decode(&body)
+	if b.requestCount.Add(1)-1 == b.lateIndex {
+		time.Sleep(time.Minute)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, event := range body.Events {
+		switch event.Type {
+		case events.TypeSnapshotBegin:
+			clear(b.names)
+		case events.TypeStart:
+			b.names[event.Name] = true
+		case events.TypeEnd:
+			delete(b.names, event.Name)
+		}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+}
+
+func TestWebhookRepairsARequestThatIsAppliedAfterItsRetry(t *testing.T) {
+	sent := []events.Event{
+		{Type: events.TypeSnapshotBegin}, {Type: events.TypeStart, Name: "x"}, {Type: events.TypeStart, Name: "y"},
+		{Type: events.TypeEnd, Name: "x"}, {Type: events.TypeEnd, Name: "y"}, {Type: events.TypeStart, Name: "y"},
+	}
+	for lateIndex := range sent {
+		synctest.Test(t, func(t *testing.T) {
+			backend, queue := &lateBackend{lateIndex: int64(lateIndex), names: map[string]bool{}}, make(chan events.Event)
+			webhook := Webhook{URL: &url.URL{Scheme: "http", Host: "backend.test"}, MaxBatchSize: 1, Timeout: time.Second, Logger: slog.New(slog.DiscardHandler), transport: backend}
+			var done sync.WaitGroup
+			done.Go(func() { webhook.DeliverEvents(t.Context(), queue) })
+			for _, event := range sent {
+				queue <- event
+			}
+			time.Sleep(2 * time.Minute)
+			close(queue)
+			done.Wait()
+			require.Equal(t, map[string]bool{"y": true}, backend.names, "request %d is late", lateIndex)
+		})
+	}
 }
