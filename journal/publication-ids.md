@@ -39,3 +39,24 @@ The first version unlinked all members of a set at a snapshot after 15 s without
 That cost a round trip per hop: `snapshot-along-a-line` started after 3.18 s. A set now loses its links at the first snapshot or claim, whichever comes first. So that later claims can be trusted, a relay passes on none while all sets of their origin are that old.
 
 A mark in the incarnation of origins that reuse nothing would spare them the repeated names. It was not built: a clock that is set back repeats IDs in any version.
+
+## Ranks at a relay that lacks the old publication
+
+The family `ranks` has up to four publishers per name, and compares their final order with that of their starts. Version 0.4 restores only the winner, so a standby that returned to its restarted relay passed all other standbys.
+
+| Option | Result |
+| --- | --- |
+| Continue each passed standby above it too. | Not built: the new IDs would have to keep their own order across origins, and an origin of 0.4 would give a standby the highest. |
+| **The neighbors report the previous rank, and the origin takes an ID there.** | Chosen. It also serves a winner without a run, whose ID cannot change unseen. |
+
+| State | Schedules of `ranks` that fail |
+| --- | --- |
+| Without the report | 39 of 500 |
+| With it, for IDs that are too high | 16 of 2,000 |
+| A move continues no silent publication, since a corrected ID lingers for 2.75 s. The condition for "this ID was corrected" was wrong, so relays restored the standby as a winner. | 38 of 6,000 |
+| That condition compares arrival times. A move continues the publication that arrived last, not the highest, since IDs now also fall. IDs that are too low are reported too. | 5 of 6,000 |
+
+Two of those five had a client that moved within 50 ms of its start, before its next relay could know of it. The check now takes that move for the start.
+Only unranked IDs are reported. A correction passes the same publications in the other direction, so reports of all IDs would never end.
+
+An origin used to mark IDs as unranked only in its first 4.55 s. It now does so whenever it knows no earlier publication of the run, unless the name has one whose run was lost at 0.3.

@@ -29,6 +29,8 @@ type hopRange struct {
 // checkConvergence runs when no fault has been active for a while. Each relay must show
 // the newest publication within the hop limit, on a route within its hopRange.
 func (s *simulation) checkConvergence() {
+	s.checkRanks()
+	s.checkSlowSubscribers()
 	rangesByOrigin := make([][]hopRange, len(s.relays))
 	for _, origin := range s.relays {
 		if len(origin.latest.publishers) > 0 {

@@ -36,6 +36,7 @@ type core interface {
 type publisherTable interface {
 	findOwner(id uint64) any
 	hasPublication(id uint64) bool
+	countRecords() int
 }
 
 // getPublisherTable reports false for version 0.3, an external relay and a border.

@@ -38,6 +38,8 @@ func (c currentCore) removeWatcher(removed coreWatcher) {
 func (c currentCore) removeLink(removed coreLink) { c.RemoveLink(removed.(currentLink).Link) }
 func (c currentCore) getDrainer() coreDrainer     { return c.Table }
 
+func (c currentCore) countRecords() int { return c.Table.GetStatistics().RecordCount }
+
 func (c currentCore) countLocalPublications() int { return c.Table.GetStatistics().LocalCount }
 
 func (c currentCore) findOwner(id uint64) any { return c.Table.Publishers.FindOwner(id) }

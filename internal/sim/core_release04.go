@@ -42,6 +42,7 @@ func (c release04Core) removeWatcher(removed coreWatcher) {
 
 func (c release04Core) removeLink(removed coreLink) { c.RemoveLink(removed.(release04Link).Link) }
 func (c release04Core) getDrainer() coreDrainer     { return c.Table }
+func (c release04Core) countRecords() int           { return c.Table.GetStatistics().RecordCount }
 func (c release04Core) countLocalPublications() int { return c.Table.GetStatistics().LocalCount }
 func (c release04Core) findOwner(id uint64) any     { return c.Table.Publishers.FindOwner(id) }
 

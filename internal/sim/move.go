@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +16,10 @@ const (
 	movingPublishersLabel = "moving-publishers"
 	// timelyMovesLabel is the label of a mark which says that each move can reach all relays within the lease.
 	timelyMovesLabel = "timely-moves"
+	// movingTablesLabel is the label of a mark with which the clients that start together at one relay move together, like the names of one session.
+	movingTablesLabel = "moving-tables"
+	// reconnectLabel is the label of a mark at which each moving client replaces its session by another at the same relay.
+	reconnectLabel = "reconnect"
 )
 
 const (
@@ -23,6 +28,10 @@ const (
 	// maxMoveDelay bounds the time in which a client notices the loss of its relay and connects again.
 	maxMoveDelay    = 2 * time.Second
 	maxMoveInterval = 20 * time.Second
+	// maxRingDelay bounds the paths of a schedule with timelyMovesLabel.
+	maxRingDelay = 400 * time.Millisecond
+	// tableMoveProbability is that of a table to move without a fault too.
+	tableMoveProbability = 0.3
 )
 
 // KindMove is a restart that only the move of a publisher explains.
@@ -35,15 +44,20 @@ type clientKey struct {
 
 // moves is the state of a simulation with movingPublishersLabel.
 type moves struct {
-	movingClients  map[clientKey]*movingClient // Nil without that label.
-	moveRandom     random
-	hasTimelyMoves bool
-	lastChanges    map[string]time.Duration // When a client last started or ended each name.
+	movingClients   map[clientKey]*movingClient // Nil without that label.
+	moveRandom      random
+	hasTimelyMoves  bool
+	lastChanges     map[string]time.Duration // When a client last started or ended each name.
+	hasMovingTables bool
+	// namesByID has what the current build has minted, by relay ID and publication ID.
+	namesByID map[[2]uint64]string
 }
 
 // movingClient is one run of a publisher. Each of its sessions is a publisher.
 type movingClient struct {
 	simulation    *simulation
+	source        random
+	startedAt     time.Duration
 	name          string
 	hopID         uint64
 	hasOneAddress bool
@@ -54,7 +68,10 @@ type movingClient struct {
 
 func newMoves(seed uint64, schedule *trace.Trace) (m moves) {
 	if hasMark(schedule, movingPublishersLabel) {
-		m = moves{map[clientKey]*movingClient{}, newRandom(seed, "moves"), hasMark(schedule, timelyMovesLabel) && !hasRelease03(schedule), map[string]time.Duration{}}
+		m = moves{
+			movingClients: map[clientKey]*movingClient{}, moveRandom: newRandom(seed, "moves"), hasTimelyMoves: hasMark(schedule, timelyMovesLabel) && !hasRelease03(schedule),
+			lastChanges: map[string]time.Duration{}, hasMovingTables: hasMark(schedule, movingTablesLabel), namesByID: map[[2]uint64]string{},
+		}
 	}
 	return m
 }
@@ -76,10 +93,16 @@ func (s *simulation) applyClientEvent(event *trace.Event) {
 		s.recordEvent(trace.Event{Type: trace.Unpublish, Time: s.now, Relay: event.Relay, Name: event.Name})
 		return
 	}
-	c := &movingClient{simulation: s, name: event.Name, hopID: 1 + s.moveRandom.Uint64N(1<<52), hasOneAddress: s.moveRandom.drawBool(0.3)}
+	source := s.moveRandom
+	if s.hasMovingTables {
+		source = newRandom(s.seed, fmt.Sprint("table", event.Relay, s.now))
+	}
+	c := &movingClient{simulation: s, source: source, startedAt: s.now, name: event.Name, hopID: 1 + source.Uint64N(1<<52), hasOneAddress: source.drawBool(0.3)}
 	s.movingClients[key], s.lastChanges[event.Name] = c, s.now
 	c.addSession(p)
-	c.scheduleStep(s.moveRandom.drawDuration(0, maxMoveInterval), c.moveInGoodOrder)
+	if !s.hasMovingTables || source.drawBool(tableMoveProbability) {
+		c.scheduleStep(source.drawDuration(0, maxMoveInterval), c.moveInGoodOrder)
+	}
 }
 
 func (c *movingClient) scheduleStep(delay time.Duration, runStep func()) {
@@ -110,7 +133,7 @@ func (c *movingClient) connectToNextRelay() bool {
 	if len(candidates) == 0 {
 		return false
 	}
-	next := drawElement(s.moveRandom, candidates...)
+	next := drawElement(c.source, candidates...)
 	arrival := trace.Event{Type: trace.Publish, Time: s.now, Relay: next.index, Name: c.name}
 	if s.recordEvent(arrival); s.options.Log != nil {
 		s.logEvent(&arrival)
@@ -128,7 +151,7 @@ func (c *movingClient) moveInGoodOrder() {
 	if previous.isConnected() && c.connectToNextRelay() {
 		c.retireSession(previous)
 	}
-	c.scheduleStep(s.moveRandom.drawDuration(0, drawElement(s.moveRandom, time.Second, maxMoveInterval)), c.moveInGoodOrder)
+	c.scheduleStep(c.source.drawDuration(0, drawElement(c.source, time.Second, maxMoveInterval)), c.moveInGoodOrder)
 }
 
 // retireSession closes previous once the latest session has had its overlap, and is still connected.
@@ -141,6 +164,17 @@ func (c *movingClient) retireSession(previous *publisher) {
 			c.retireSession(previous)
 		}
 	})
+}
+
+func (s *simulation) reconnectClients() {
+	for _, r := range s.relays {
+		for _, name := range slices.Sorted(maps.Keys(r.latest.publishers)) {
+			if session := r.latest.publishers[name]; session == session.client.getLatestSession() {
+				s.recordEvent(trace.Event{Type: trace.Publish, Time: s.now, Relay: r.index, Name: name})
+				session.client.addSession(r.latest)
+			}
+		}
+	}
 }
 
 // notifyMovingClients precedes the drain or the exit of p.
@@ -158,12 +192,16 @@ func (p *process) registerReplacedIDs() {
 	if !hasTable || p.simulation.movingClients == nil {
 		return
 	}
+	previousCount := p.recordCount
+	if p.recordCount = table.countRecords(); p.recordCount == previousCount && p.simulation.hasMovingTables && !p.isTickDue { // Most rounds of a large table only read a ping.
+		return
+	}
 	for _, session := range p.sessions {
 		if session.handle == nil || table.hasPublication(session.publicationID) {
 			continue
 		}
 		for _, state := range p.core.inspectName([]byte(session.name)) {
-			if state.id > session.publicationID && table.findOwner(state.id) == session {
+			if !state.isEnded && table.hasPublication(state.id) && table.findOwner(state.id) == session {
 				p.simulation.registerID(session, state.id)
 			}
 		}
@@ -184,8 +222,7 @@ func (c *movingClient) handleLostSession(lost *publisher) {
 			c.scheduleStep(maxReconnectDelay, reconnect)
 		}
 	}
-	source := c.simulation.moveRandom
-	c.scheduleStep(source.drawDuration(0, drawElement(source, maxReconnectDelay, maxMoveDelay)), reconnect)
+	c.scheduleStep(c.source.drawDuration(0, drawElement(c.source, maxReconnectDelay, maxMoveDelay)), reconnect)
 }
 
 func (c *movingClient) closeSession(session *publisher, isSilent bool) {

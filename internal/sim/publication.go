@@ -60,6 +60,7 @@ func (s *simulation) registerPublication(session *publisher) {
 func (s *simulation) registerID(session *publisher, id uint64) {
 	nameIndex, origin := int(s.broadcastByName[session.name]), session.process
 	session.publicationID = id
+	s.checkUniqueID(session)
 	if s.options.Log != nil {
 		s.namesByPublication[[2]uint64{origin.id, session.publicationID}] = session.name
 	}

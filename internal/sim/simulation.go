@@ -109,6 +109,7 @@ type simulation struct {
 	epilogueAt         time.Duration
 	uplinkRandom       random
 	hasCostlyNames     bool
+	hasSlowSubscribers bool
 	hasDefaultDrain    bool
 	hasRelease04       bool
 	releaseTakeovers   []check.Violation // Their relays, names and times.
@@ -162,6 +163,7 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 	s.hasSlowPublishers, s.hasLossyPublishers = hasMark(schedule, slowPublishersLabel), hasMark(schedule, lossyPublishersLabel)
 	s.hasRelease04 = hasMark(schedule, release04Label)
 	s.hasCostlyNames, s.hasDefaultDrain = hasMark(schedule, costlyNamesLabel), hasMark(schedule, defaultDrainLabel)
+	s.hasSlowSubscribers = hasMark(schedule, slowSubscribersLabel)
 	s.uplinkRandom, s.moves = newRandom(seed, "uplinks"), newMoves(seed, schedule)
 	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)
 	for index, name := range schedule.Names {
@@ -228,6 +230,8 @@ func (s *simulation) applyEvent(event *trace.Event) {
 		s.recordEvent(*event)
 	case event.Type == trace.End, event.Label == externalSessionFaultsLabel:
 		s.recordEvent(*event)
+	case event.Label == reconnectLabel:
+		s.reconnectClients()
 	case event.Label == convergedLabel && s.hasExternalRelay():
 		s.checkExternalConvergence()
 	case event.Label == convergedLabel:

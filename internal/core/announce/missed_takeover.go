@@ -13,7 +13,7 @@ import (
 func isDisplacedElsewhere(current *claims.Publication) bool {
 	endedAt := timing.Never
 	for p := range current.IterateSiblings() {
-		if p.IsEnded() && p.ID > current.ID && !p.WasAnnounced() {
+		if p.IsEnded() && p.ID > current.ID && !p.WasAnnounced() && !isDemoted(p) {
 			endedAt = max(endedAt, p.GetEndedAt())
 		}
 	}

@@ -73,9 +73,18 @@ type localTable struct{ *origin }
 
 func (o localTable) AppendRecords(records []publisher.Record, name []byte) []publisher.Record {
 	o.table.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
-	for p := range o.table.FindName(name).IterateSiblings() {
+	return appendRecords(records, o.table.FindName(name))
+}
+
+func (o localTable) IsSynchronizing() bool { return o.table.isSynchronizing }
+
+// appendRecords describes first and its siblings. It accepts nil.
+func appendRecords(records []publisher.Record, first *Publication) []publisher.Record {
+	for p := range first.IterateSiblings() {
 		record := publisher.Record{ID: p.ID, Run: p.GetRun(), Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
-		record.HasRoute = p.IsRouted()
+		record.HasRoute, record.IsLeased, record.IsSilent = p.IsRouted(), p.origin.table.clock.Now-p.GetHeardAt() < timing.Lease, p.IsSilent()
+		record.ArrivedAt = p.GetArrivalTime()
+		record.IsSuperseded = !p.IsEnded() && !p.IsLocal() && record.Run != 0 && !record.HasRoute && p.hasEndedSuccessor()
 		if p.WasAnnounced() {
 			record.Gate = p.GetGate()
 		}

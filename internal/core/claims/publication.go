@@ -42,7 +42,9 @@ type detail struct {
 	heardAt    timing.Time
 	sibling    uint32 // The handle of the next publication of the same name, in a ring, or 0.
 	waitHandle uint32 // See waits.
-	gateExcess uint8
+	// siblingSince is when it arrived, in units of timing.Resolution, or 0 if it was the first of its name.
+	siblingSince uint32
+	gateExcess   uint8
 
 	isTakingOver bool
 	isTwin       bool // It has had a twin.

@@ -107,6 +107,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 		t.index.AddHandle(hash, p.getHandle())
 	} else {
 		p.joinSiblings(first)
+		p.reportRank()
 	}
 	if !o.linkNamedPublication(p) || o.isLocal() {
 		o.assignOrdinal(p)
@@ -126,6 +127,7 @@ func (p *Publication) joinSiblings(first *Publication) {
 		next = first.getDetail().sibling
 	}
 	p.editDetail().sibling, first.editDetail().sibling = next, p.getHandle()
+	p.editDetail().siblingSince = uint32(p.origin.table.clock.Now/timing.Resolution) + 1
 	for sibling := range p.IterateSiblings() {
 		if sibling != p && sibling.ID == p.ID {
 			p.markTwin()
@@ -148,7 +150,7 @@ func (p *Publication) leaveSiblings() (previous *Publication) {
 	}
 	t.index.ReplaceHandle(hash, t.findHashedName(name, hash).getHandle(), previous.getHandle())
 	if previous.editDetail().sibling = p.getDetail().sibling; previous.getDetail().sibling == previous.getHandle() {
-		previous.editDetail().sibling = 0
+		previous.editDetail().sibling, previous.editDetail().siblingSince = 0, 0
 	}
 	return previous
 }

@@ -78,7 +78,9 @@ type Table struct {
 	vouchedOrigins  []*origin
 
 	siblingVisitCount int // By claims, since the last Review.
+	lackedLiveSetsAt  timing.Time
 	reportsAllRoutes  bool
+	isSynchronizing   bool
 	statistics        Statistics
 	departures        []*Publication
 	// contestedPublications, like departures, wait for the end of ApplyLiveSets.
@@ -112,7 +114,7 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 		config.MaxBroadcasts = MaxPublications
 	}
 	t := &Table{
-		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
+		config: config, clock: clock, lackedLiveSetsAt: timing.Never, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
 		store:   store{index: names.NewIndex(), freedGate: timing.Never},
 		origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*route{}, schedule: schedule{nextTimeout: timing.Infinity},
 	}

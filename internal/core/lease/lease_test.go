@@ -54,6 +54,8 @@ func (r *relay) HandleExpediteRequest(*lease.Set, bool) {}
 
 func (*relay) HandleOutranked(_, _ uint64) {}
 
+func (*relay) HandleRank(uint64, lease.Rank) {}
+
 func (r *relay) IsSetNeeded(*lease.Set) bool { return false }
 
 func (r *relay) HandleRemovedSet(*lease.Set) { clear(r.members) }

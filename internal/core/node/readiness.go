@@ -1,7 +1,10 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
@@ -33,8 +36,11 @@ func (n *Node) resetReadinessAfterPause(previousTime timing.Time) {
 func (n *Node) updateReadiness(isTick bool) {
 	r := &n.readiness
 	if r.hasTable {
+		n.Table.SetSynchronizing(false, false)
 		return
 	}
+	lacksReport := func(l *link.Link) bool { return !l.IsClosed() && !l.HasEverReported() }
+	n.Table.SetSynchronizing(r.isExpectingLinks || len(n.links) > 0, r.isExpectingLinks || slices.ContainsFunc(n.links, lacksReport))
 	report, hasAllSets := n.combineTableReports()
 	switch {
 	case !hasAllSets:

@@ -42,12 +42,13 @@ func (s *Session) endID(id uint64, applied tableState) {
 func (r *Registry) needsDeferral(id uint64) bool {
 	var hasSuccessor, hasStandby, isContinued bool
 	siblings := r.listSiblings(id)
+	run := siblings[slices.IndexFunc(siblings, func(ended Record) bool { return ended.ID == id && ended.IsLocal })].Run
 	for _, sibling := range siblings {
 		switch local := r.publications[sibling.ID]; {
 		case sibling.ID == id || !sibling.HasRoute:
-		case sibling.ID > id && local != nil && r.clock.Now-local.startedAt < timing.FreshAge:
+		case local != nil && (sibling.ID > id || sibling.Run.Continues(run)) && r.clock.Now-local.startedAt < timing.FreshAge:
 			hasSuccessor = true
-			isContinued = isContinued || slices.ContainsFunc(siblings, func(ended Record) bool { return ended.ID == id && sibling.Run.Continues(ended.Run) })
+			isContinued = isContinued || sibling.Run.Continues(run)
 		default:
 			hasStandby = true
 		}

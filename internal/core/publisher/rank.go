@@ -1,8 +1,10 @@
 package publisher
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -22,36 +24,62 @@ const (
 	moveBackdating = timing.NewPublicationAge / 2
 )
 
-// rank is the position of a publication among the live ones of its name.
-type rank struct {
-	id uint64
-	// olderID and newerID are those of the adjacent publications, or minPublicationID and maxSiblingID.
-	olderID, newerID uint64
-}
-
-// findRank ignores the older publications of the same publisher.
-func findRank(id uint64, run Run, siblings []Record) rank {
-	found := rank{id, minPublicationID, maxSiblingID}
+// findRank has maxSiblingID as the NewerID of a winner, and ignores the other publications of the same publisher. The higher of two IDs says whether they are
+// one broadcast, so an announced publication gets no lower one if its Run, or the new run, is marked as a restart.
+func findRank(id uint64, run Run, siblings []Record) lease.Rank {
+	found := lease.Rank{ID: id, NewerID: maxSiblingID}
 	for _, sibling := range siblings {
 		switch {
 		case sibling.IsEnded:
+		case sibling.ID == id && sibling.IsAnnounced && run != 0 && (!run.Continues(run) || !sibling.Run.Continues(run)):
+			found.OlderID = id
+		case sibling.Run.hasSamePublisher(run):
 		case sibling.ID > id:
-			found.newerID = min(found.newerID, sibling.ID)
-		case sibling.ID < id && !sibling.Run.hasSamePublisher(run):
-			found.olderID = max(found.olderID, sibling.ID)
+			found.NewerID = min(found.NewerID, sibling.ID)
+		case sibling.ID < id:
+			found.OlderID = max(found.OlderID, sibling.ID)
 		}
 	}
 	return found
 }
 
-func (r rank) isStandby() bool { return r.newerID < maxSiblingID }
+func isStandbyRank(r lease.Rank) bool { return r.NewerID < maxSiblingID }
+
+// isLaterThan orders the live records of one publisher, of which the latest has its rank. A silent one has probably been replaced. other may be the zero value.
+func (r Record) isLaterThan(other Record) bool {
+	if other.ID != 0 && r.IsSilent != other.IsSilent {
+		return other.IsSilent
+	}
+	return cmp.Or(cmp.Compare(r.ArrivedAt, other.ArrivedAt), cmp.Compare(r.ID, other.ID)) > 0
+}
+
+// FindLostRank returns the rank of the standby that the publication with id and run continues. It reports whether
+// id has passed one that Registry.HandleOutranked does not restore: another standby, or an announced one without a run.
+func FindLostRank(id uint64, run Run, siblings []Record) (previous lease.Rank, isLost bool) {
+	var continued Record
+	for _, sibling := range siblings {
+		switch {
+		case sibling.IsEnded || sibling.ID == id || !run.Continues(sibling.Run):
+		case sibling.IsAnnounced:
+			return lease.Rank{}, false
+		case sibling.isLaterThan(continued):
+			continued = sibling
+		}
+	}
+	isPassed := func(sibling Record) bool {
+		isBetween := sibling.ID > min(id, continued.ID) && sibling.ID < max(id, continued.ID)
+		return isBetween && sibling.IsLeased && !sibling.Run.hasSamePublisher(run) && (!sibling.IsAnnounced || sibling.Run == 0)
+	}
+	previous = findRank(continued.ID, run, siblings)
+	return previous, continued.ID != 0 && isStandbyRank(previous) && slices.ContainsFunc(siblings, isPassed)
+}
 
 // mintContinuedID returns the ID and the Run of a start that continues the publication with continuedID, or none if that is 0.
 func (s *idSequence) mintContinuedID(continuedID uint64, run Run, siblings []Record, isBulk bool) (uint64, Run) {
 	var id uint64
 	switch continued := findRank(continuedID, run, siblings); {
 	case continuedID == 0:
-	case !continued.isStandby():
+	case !isStandbyRank(continued):
 		id = s.mintBackdatedID(siblings, isBulk)
 	default:
 		if id = s.mintStandbyID(continued, siblings, isBulk); id == 0 { // The winner's origin restores the order.
@@ -70,22 +98,23 @@ func (s *idSequence) mintBackdatedID(siblings []Record, isBulk bool) uint64 {
 	return s.reserveIDBelow(s.getClockID(s.clock.Now), minID, 1<<publicationRandomBits, siblings, isBulk)
 }
 
-// mintStandbyID returns an ID between standby.olderID and standby.newerID, or 0 if there is none. It prefers exclusive and undated ones.
+// mintStandbyID returns an ID between standby.OlderID and standby.NewerID, or 0 if there is none. It prefers exclusive and undated ones.
 //
-// An ID above standby.id is in the second quarter of its interval, and any other in the third. Two standbys that move at once thus keep their order.
-func (s *idSequence) mintStandbyID(standby rank, siblings []Record, isBulk bool) uint64 {
+// An ID above standby.ID is in the second quarter of its interval, and any other in the third. Two standbys that move at once thus keep their order.
+func (s *idSequence) mintStandbyID(standby lease.Rank, siblings []Record, isBulk bool) uint64 {
 	type interval struct{ lowID, highID, minWidth, quarterIndex uint64 }
-	undatedLimit := min(standby.newerID, minDatedID)
-	preferred := interval{max(standby.id, minPublicationID), undatedLimit, minUndatedWidth, 1}
-	if standby.id >= minDatedID {
-		lowID := max(standby.id, s.getMinExclusiveID())
-		preferred = interval{lowID, min(standby.newerID, lowID+maxRangeOffset), minDatedWidth, 1}
+	standby.ID, standby.OlderID = max(standby.ID, minPublicationID), max(standby.OlderID, minPublicationID) // A foreign ID can be lower.
+	undatedLimit := min(standby.NewerID, minDatedID)
+	preferred := interval{standby.ID, undatedLimit, minUndatedWidth, 1}
+	if standby.ID >= minDatedID {
+		lowID := max(standby.ID, s.getMinExclusiveID())
+		preferred = interval{lowID, min(standby.NewerID, lowID+maxRangeOffset), minDatedWidth, 1}
 	}
 	for _, candidate := range [...]interval{
 		preferred,
-		{standby.olderID, undatedLimit, minUndatedWidth, 2},
-		{max(standby.id, minPublicationID), standby.newerID, minDatedWidth, 1},
-		{standby.olderID, standby.newerID, idStride, 2},
+		{standby.OlderID, undatedLimit, minUndatedWidth, 2},
+		{standby.ID, standby.NewerID, minDatedWidth, 1},
+		{standby.OlderID, standby.NewerID, idStride, 2},
 	} {
 		if candidate.highID < candidate.lowID+candidate.minWidth {
 			continue

@@ -154,6 +154,105 @@ func TestMoveDoesNotUndoATakeoverInTransit(t *testing.T) {
 	}
 }
 
+// The relay of the oldest publisher restarts, and that one returns before any claim.
+func TestStandbyThatReturnsToItsRestartedRelayKeepsItsRank(t *testing.T) {
+	for name, hopIDs := range map[string][]uint64{"below another standby": {1, 2, 3}, "below a winner without a run": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			m := newRankMesh(t, 3000)
+			for rank, hopID := range hopIDs {
+				m.clients = append(m.clients, rankedClient{m.Relays[1+rank].AddAuthenticatedPublisher("", hopID), 1 + rank})
+				m.clients[rank].session.Publish(m.names...)
+				m.AdvanceTime(time.Second)
+			}
+			watcher := m.Relays[4].AddWatcher("")
+			require.Len(t, watcher.ReadEvents(), len(m.names))
+			m.Relays[1].GetEndpoint(m.Relays[0]).Disconnect()
+			m.Relays[1].Restart()
+			m.clients[0] = m.publishNames(0, 1)
+			m.AddLink(1, 0, false)
+			m.AdvanceTime(2 * timing.Lease)
+			require.Empty(t, watcher.ReadEvents())
+			m.requireRanks()
+		})
+	}
+}
+
+func TestStandbyThatMovesToARelayWithoutItsClaimsStaysAStandby(t *testing.T) {
+	m := newRankMesh(t, 10)
+	m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 2)}
+	m.Relays[3].GetEndpoint(m.Relays[0]).Disconnect()
+	m.Relays[3].Restart()
+	m.AdvanceTime(2 * timing.Lease)
+	watcher := m.Relays[4].AddWatcher("")
+	require.Len(t, watcher.ReadEvents(), len(m.names))
+	m.clients[0] = m.publishNames(0, 3)
+	m.AddLink(3, 0, false)
+	m.AdvanceTime(2 * timing.Lease)
+	require.Empty(t, watcher.ReadEvents())
+	require.Equal(t, m.Relays[2].ID, m.Relays[3].FindAnnounced(m.names[0]).GetOriginID())
+}
+
+func TestRestartedRelayShowsNoTakeoverByItsReturningStandby(t *testing.T) {
+	for _, linkDelay := range []time.Duration{0, time.Second} {
+		m := newRankMesh(t, 1)
+		shared := m.Relays[1]
+		m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 1)}
+		m.AdvanceTime(time.Second)
+		shared.GetEndpoint(m.Relays[0]).Disconnect()
+		shared.Restart()
+		shared.SetExpectingLinks(true)
+		watcher := shared.AddWatcher("")
+		winner := m.publishNames(1, 1)
+		var events []string
+		for elapsed := time.Duration(0); elapsed < 2*timing.Lease; elapsed += nodetest.Step {
+			if elapsed == linkDelay {
+				m.AddLink(1, 0, false).SetDelay(150 * time.Millisecond)
+				shared.SetExpectingLinks(false)
+			}
+			if elapsed == 700*time.Millisecond {
+				m.publishNames(0, 1)
+			}
+			m.AdvanceTime(nodetest.Step)
+			events = append(events, watcher.ReadEvents()...)
+		}
+		require.Equal(t, []string{"+" + m.names[0]}, events, "linkDelay %v", linkDelay)
+		require.True(t, shared.FindAnnounced(m.names[0]).GetPublisherOwner() == winner.session)
+	}
+}
+
+// The publication at the crashed relay never ends.
+func TestStandbyThatEndsItsNameAndPublishesItAgainTakesOver(t *testing.T) {
+	m := newRankMesh(t, 1)
+	m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 2)}
+	m.AdvanceTime(time.Second)
+	m.Relays[1].GetEndpoint(m.Relays[0]).Disconnect()
+	m.AdvanceTime(time.Second)
+	moved := m.publishNames(0, 3).session
+	m.AdvanceTime(time.Second)
+	moved.Unpublish(m.names...)
+	moved.Publish(m.names...)
+	m.AdvanceTime(timing.Lease)
+	require.Equal(t, m.Relays[3].ID, m.Relays[0].FindAnnounced(m.names[0]).GetOriginID())
+}
+
+// The newer publisher has vanished, so the standby is announced. Its next relay is younger than both.
+func TestAnnouncedStandbyThatWasRestartedMovesWithoutAnEvent(t *testing.T) {
+	m := newRankMesh(t, 1)
+	m.clients = []rankedClient{m.publishNames(0, 1)}
+	m.clients[0].session.Unpublish(m.names...)
+	m.clients[0].session.Publish(m.names...)
+	m.AdvanceTime(time.Second)
+	winner := m.publishNames(1, 2).session
+	m.restartLeaf(3)
+	winner.IsSilent = true
+	m.AdvanceTime(2 * timing.Lease)
+	watcher := m.Relays[0].AddWatcher("")
+	require.Len(t, watcher.ReadEvents(), 1)
+	m.moveClient(0, 3)
+	m.AdvanceTime(timing.Lease)
+	require.Empty(t, watcher.ReadEvents())
+}
+
 func TestIDOfAStandbyStatesNoWrongStartTime(t *testing.T) {
 	m := newRankMesh(t, 1)
 	m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 0)}

@@ -20,13 +20,14 @@ type Registry struct {
 	clock *timing.Clock
 	ids   idSequence
 
-	sessions     []*Session // Those that have had a publication since the last tick.
-	dueSessions  []*Session // Those for which Review has work.
-	publications map[uint64]*Publication
-	peakCount    int            // Of publications, since the map was allocated.
-	formerOwners map[uint64]any // Of the publications that have ended and are still in the table.
-	outrankings  []outranking
-	oldGates     gateArchive
+	sessions        []*Session // Those that have had a publication since the last tick.
+	dueSessions     []*Session // Those for which Review has work.
+	publications    map[uint64]*Publication
+	peakCount       int            // Of publications, since the map was allocated.
+	formerOwners    map[uint64]any // Of the publications that have ended and are still in the table.
+	outrankings     []outranking
+	rankCorrections []rankCorrection
+	oldGates        gateArchive
 	deferredEnds
 
 	stampedAt    timing.Time // The heardAt of the last stamp.
@@ -80,7 +81,7 @@ func (r *Registry) CloseSessions() {
 
 // NeedsReview reports whether Review has work.
 func (r *Registry) NeedsReview() bool {
-	return len(r.dueSessions)+len(r.outrankings) > 0 || r.isStampDue
+	return len(r.dueSessions)+len(r.outrankings)+len(r.rankCorrections) > 0 || r.isStampDue
 }
 
 // Review applies the changes of state to the table, and sends the requests and the stamp that are due. It must precede any output to a peer.

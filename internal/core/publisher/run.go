@@ -16,7 +16,7 @@ const MaxRun = 1<<53 - 1
 
 // The lowest bits of a Run say what its origin knew of the publisher's earlier publications of the name. The others are a hash.
 const (
-	runUnknown   Run = iota // It had just started, or has taken the rank of such a publication.
+	runUnknown   Run = iota // It knew of none, had just started, or has taken the rank of such a publication.
 	runContinued            // If one had not ended, the ID has its rank among the other publishers.
 	runRestarted            // They have ended, or their groups have started again.
 	runKindMask  Run = 3
@@ -70,13 +70,15 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	if hopID != s.lastHopID {
 		s.lastHopID, s.lastRun = hopID, computeRun(s.config.Credential, hopID)
 	}
-	isTableComplete, hasEnded, liveCount := s.registry.isTableComplete(), false, 0
+	isTableComplete, hasEnded, hasUnknownRun, liveCount := s.registry.isTableComplete(), false, false, 0
 	var continued Record
 	for _, record := range records {
 		switch {
 		case !record.Run.hasSamePublisher(s.lastRun):
+			hasUnknownRun = hasUnknownRun || record.Run == 0 && !record.IsEnded
+		case record.IsSuperseded:
 		case !record.IsEnded && (!record.IsLocal || s.registry.publications[record.ID] != nil):
-			if liveCount++; record.ID > continued.ID {
+			if liveCount++; record.isLaterThan(continued) {
 				continued = record
 			}
 		default:
@@ -86,8 +88,10 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	switch {
 	case liveCount == 0 && hasEnded:
 		return s.lastRun.replaceKind(runRestarted), 0
-	case !isTableComplete, liveCount > 1 && continued.Run.IsUnranked():
+	case !isTableComplete, s.registry.table.IsSynchronizing(), liveCount > 1 && continued.Run.IsUnranked():
 		return s.lastRun, continued.ID
+	case liveCount == 0 && !hasUnknownRun: // Its earlier claim may have yet to arrive. If that has crossed version 0.3, a restored rank would be a further restart.
+		return s.lastRun, 0
 	}
 	return s.lastRun.replaceKind(runContinued), continued.ID
 }

@@ -26,6 +26,8 @@ type Table interface {
 	SendStamp(heardAt timing.Time)
 	// IsStampAwaited reports whether a relay has asked for stamps between the ticks.
 	IsStampAwaited() bool
+	// IsSynchronizing reports whether the relay waits for a table from its peers.
+	IsSynchronizing() bool
 	// FindMaxDelay returns the one-way delay from the most distant relay.
 	FindMaxDelay() time.Duration
 }
@@ -35,6 +37,10 @@ type Record struct {
 	ID  uint64
 	Run Run
 	// Gate is when subscribers here last lost the name, or timing.Never if they have not seen this publication.
-	Gate                                    timing.Time
-	IsLocal, IsAnnounced, IsEnded, HasRoute bool
+	Gate                                                        timing.Time
+	IsLocal, IsAnnounced, IsEnded, HasRoute, IsLeased, IsSilent bool
+	// ArrivedAt orders the records of a name, with a resolution of timing.Resolution.
+	ArrivedAt timing.Time
+	// IsSuperseded is set if the publisher has lost that session, and has since ended the name in another.
+	IsSuperseded bool
 }
