@@ -193,7 +193,9 @@ func TestListingConfirmsANameAfterAGate(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "live/a", request.Prefix)
 		require.Equal(t, []string{active, ended}, o.getEvents("live/a"))
-		listing.writeBytes(v1.AppendAnnounceStart(answer, "", nil))
+		answer = v1.AppendAnnounceStart(answer, "", nil)
+		listing.writeBytes(answer)
+		acceptScriptedStream(t, second, v1.StreamAnnounce).writeBytes(answer) // It accompanies the next ping.
 		o.waitForEvents("live/a", active, ended, active)
 
 		r.connectLite06(3).servePublication("live/a", &numberedTrack{})

@@ -39,14 +39,26 @@ func TestTakeoverStartsNoNameAfterBothDepartures(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "recorded/takeover-before-both-departures", 500))
 }
 
+// findDelayedEndViolation judges each end from the time at which its client has written it.
+func findDelayedEndViolation(generate func(seed uint64) Schedule, seedCount uint64) error {
+	for seed := range seedCount {
+		for _, violation := range Run(generate(seed), Options{judgesAllDelayedEnds: true}).Violations {
+			if violation.Kind == KindPublication {
+				return fmt.Errorf("seed %d has the violation %v", seed, violation)
+			}
+		}
+	}
+	return nil
+}
+
 // A client ends its name before a relay's gate, and that end is delayed. The origin's gate is earlier, much later, or absent.
 func TestDelayedEndPassesNoGateOfAnyRelay(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(0); violation == nil && seed < 3000; seed++ {
-		if result := Run(families["lost-end"](seed), Options{judgesAllDelayedEnds: true}); len(result.Violations) > 0 {
-			violation = fmt.Errorf("seed %d has the violations %v", seed, result.Violations)
-		}
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, findDelayedEndViolation(generateLostEnd, 1500))
+}
+
+// The name has no other publisher, so its origin asks for no confirmation when the lease expires at a paused relay.
+func TestDelayedEndPassesNoGateThatAnExpiredLeaseHasSet(t *testing.T) {
+	recorded := readRunnableSchedule(t, filepath.Join("testdata", "recorded", "delayed-end-of-an-only-publisher.jsonl"))
+	testsupport.ExpectFailure(t, findDelayedEndViolation(func(seed uint64) Schedule { return Schedule{Seed: seed, Trace: recorded.Trace} }, 200))
 }

@@ -9,8 +9,10 @@ import (
 func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced bool) {
 	publishers, current := a.table.Publishers, findAnnounced(first)
 	for p := range first.IterateSiblings() {
-		switch {
-		case !p.IsLocal() || p.IsEnded():
+		if !p.IsLocal() || p.IsEnded() {
+			continue
+		}
+		switch publishers.HandleContention(p.ID, findContentionEnd(p)); {
 		case current != nil:
 			publishers.HandleRole(p.ID, p.ID < current.ID)
 		case !wasAnnounced:
@@ -23,6 +25,21 @@ func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced b
 	if current != nil && current.IsLocal() && a.mayBeAbsentElsewhere(current) {
 		publishers.HandleRemoteAbsence(current.ID)
 	}
+}
+
+// findContentionEnd returns until when another publisher of the name can cause a gate for p at some relay.
+func findContentionEnd(p *claims.Publication) timing.Time {
+	until := timing.Never
+	for other := range p.IterateSiblings() {
+		switch {
+		case other == p || isSameRun(p, other):
+		case other.IsEnded():
+			until = max(until, other.GetEndedAt()+timing.Lease)
+		default:
+			return timing.Infinity
+		}
+	}
+	return until
 }
 
 func (a *Announcer) isTakeoverPending(first *claims.Publication) bool {

@@ -53,6 +53,3 @@ func (p *Publication) HasBecomeReachable() bool {
 
 // IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
 func (p *Publication) IsReachable() bool { return p.IsRouted() && p.origin.tree.IsReachable() }
-
-// GetOriginDelay returns the measured one-way delay from the origin, by which evidence is dated early.
-func (p *Publication) GetOriginDelay() timing.Time { return p.origin.tree.GetDelay() }

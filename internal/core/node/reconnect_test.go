@@ -22,7 +22,7 @@ func TestPublisherThatLeavesADrainedRelayTakesOverWithinATick(t *testing.T) {
 		m.AdvanceTime(time.Second)
 		require.Same(t, previous, viewer.FindAnnounced("x"))
 		fallback.Publish("x")
-		m.AdvanceTime(timing.Tick)
+		m.AdvanceTime(timing.Tick + nodetest.Step) // The confirmation takes a step.
 		require.Equal(t, fallback.Table.GetRelayID(), viewer.FindAnnounced("x").GetOriginID())
 		require.EqualValues(t, 2, viewer.Announcer.GetStatistics().StartCount)
 	})

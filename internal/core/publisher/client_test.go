@@ -42,7 +42,8 @@ type scriptedClient struct {
 	hopIDs        map[string]uint64 // Of the client's names.
 	announceQueue []func()
 	requests      []*receivedRequest
-	prefixes      []string // Of all requests so far.
+	prefixes      []string // Of all requests so far, except those that accompany a ping.
+	repeatedCount int      // Of those.
 	closeCause    error
 }
 
@@ -73,7 +74,11 @@ func newClient(t *testing.T, hasEcho bool) *scriptedClient {
 
 func (c *scriptedClient) SendRequest(request *publisher.Request) {
 	request.IsUnsent = c.lacksStreamCredit
-	c.requests, c.prefixes = append(c.requests, &receivedRequest{Request: request, sentAt: c.mesh.Now}), append(c.prefixes, request.Prefix)
+	if c.requests = append(c.requests, &receivedRequest{Request: request, sentAt: c.mesh.Now}); request.IsRepeated {
+		c.repeatedCount++
+	} else {
+		c.prefixes = append(c.prefixes, request.Prefix)
+	}
 	require.LessOrEqual(c.t, len(c.requests), publisher.MaxOpenRequests)
 }
 

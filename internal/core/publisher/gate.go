@@ -164,6 +164,11 @@ func (p *Publication) applyGate(newStatus status) {
 		p.queueChange()
 		return
 	}
+	p.markGated()
+	p.awaitAnswer(newStatus)
+}
+
+func (p *Publication) markGated() {
 	if s := p.session; !p.isGated {
 		if s.gatedCount == 0 {
 			s.progressAt = s.registry.clock.Now
@@ -171,7 +176,6 @@ func (p *Publication) applyGate(newStatus status) {
 		p.isGated = true
 		s.gatedCount++
 	}
-	p.awaitAnswer(newStatus)
 }
 
 // clearGate follows a confirmation or an end.
@@ -204,6 +208,7 @@ func (p *Publication) setStatus(newStatus status) {
 	}
 	if p.status == statusHeld {
 		s.heldCount--
+		s.hasLeftHold = true
 	}
 	p.status = newStatus
 	p.queueChange()
@@ -211,13 +216,24 @@ func (p *Publication) setStatus(newStatus status) {
 
 // advanceHeldEvidence follows the oldest hold that remains, so that holds which overlap do not add up.
 func (s *Session) advanceHeldEvidence() {
+	if !s.hasLeftHold || s.heldCount == 0 {
+		return
+	}
 	heardAt := timing.Infinity
 	for _, p := range s.publications {
 		if p.status == statusHeld {
 			heardAt = min(heardAt, p.heldEvidenceAt)
 		}
 	}
-	s.held.heardAt = max(s.held.heardAt, heardAt)
+	if s.hasLeftHold = false; heardAt > s.held.heardAt {
+		s.setHeldEvidence(heardAt)
+	}
+}
+
+// setHeldEvidence also selects the best state that the stamps so far allow.
+func (s *Session) setHeldEvidence(heardAt timing.Time) {
+	s.held.heardAt = heardAt
+	s.setState(&s.held, s.registry.findSupportedState(s.held))
 }
 
 // applyHoldTimeout lets pings count again while a renewal can still reach the most distant relay, where evidence is a round trip older.

@@ -44,6 +44,8 @@ type Request struct {
 	Owner  any    // It belongs to the Client.
 	// IsUnsent is set by a Client.SendRequest that must wait for a stream, until Session.HandleRequestSent.
 	IsUnsent bool
+	// IsRepeated is set if the request accompanies a ping. The answers to earlier requests for its publications count too.
+	IsRepeated bool
 
 	sentAt timing.Time
 	// publications were unconfirmed at sentAt, and awaitedCount of them still have this request.
@@ -68,6 +70,7 @@ type requests struct {
 func (p *Publication) awaitAnswer(newStatus status) {
 	p.leaveRequest()
 	p.setStatus(newStatus)
+	p.awaitedSince = p.session.registry.clock.Now
 	if s := p.session; !p.isQueued {
 		p.isQueued, s.unrequested = true, append(s.unrequested, p)
 	}
@@ -82,6 +85,7 @@ func (p *Publication) leaveRequest() {
 
 // reviewRequests asks for a small part of the names one by one, because a listing of their common prefix may have the whole table.
 func (s *Session) reviewRequests() {
+	s.advanceHeldEvidence()
 	s.open = slices.DeleteFunc(s.open, s.cancelIfUnused)
 	freeCount := MaxOpenRequests - len(s.open)
 	if slices.ContainsFunc(s.open, isUnsent) { // The names that wait meanwhile can share the next stream.
@@ -95,11 +99,11 @@ func (s *Session) reviewRequests() {
 	case count == 0:
 		s.unrequested = nil
 	case canShareRequest && (s.config.HasEcho || count > min(maxSingleCount, len(s.publications)/namesPerRequest)):
-		s.sendRequest(s.unrequested)
+		s.sendRequest(s.unrequested, false)
 		s.unrequested = nil
 	case count <= maxSingleCount:
 		for range min(count, freeCount) {
-			s.sendRequest(s.unrequested[:1])
+			s.sendRequest(s.unrequested[:1], false)
 			s.unrequested = s.unrequested[1:]
 		}
 	}
@@ -110,15 +114,16 @@ func isSent(request *Request) bool   { return !request.IsUnsent }
 func isUnsent(request *Request) bool { return request.IsUnsent }
 
 func (s *Session) cancelIfUnused(request *Request) bool {
-	isUnused := request.awaitedCount == 0 && !s.config.HasEcho
+	isUnused := request.awaitedCount == 0 && !s.config.HasEcho &&
+		!slices.ContainsFunc(request.publications, func(p *Publication) bool { return p.isAwaiting(request) })
 	if isUnused {
 		s.config.Client.CancelRequest(request)
 	}
 	return isUnused
 }
 
-func (s *Session) sendRequest(publications []*Publication) {
-	request := &Request{sentAt: s.registry.clock.Now, publications: publications, awaitedCount: len(publications)}
+func (s *Session) sendRequest(publications []*Publication, isRepeated bool) {
+	request := &Request{IsRepeated: isRepeated, sentAt: s.registry.clock.Now, publications: publications, awaitedCount: len(publications)}
 	for _, p := range publications {
 		p.request, p.isQueued = request, false
 	}
@@ -152,11 +157,11 @@ func (s *Session) HandleListedName(request *Request, name []byte, hopID uint64) 
 	s.HandleInput()
 	s.progressAt, s.listedAt = s.inputAt, s.inputAt
 	p := s.selectPublication(s.registry.listRecords(name))
-	if p == nil || p.request != request || p.hopID != hopID {
+	if p == nil || !p.isAwaiting(request) || p.hopID != hopID {
 		return false
 	}
 	s.addEvidence(request.sentAt)
-	p.clearGate()
+	p.applyConfirmation(request)
 	return true
 }
 
@@ -169,8 +174,8 @@ func (s *Session) HandleEcho() bool {
 	s.open, s.echoedAt = slices.Delete(s.open, 0, 1), request.sentAt
 	s.addEvidence(request.sentAt)
 	for _, p := range request.publications {
-		if p.request == request {
-			p.clearGate()
+		if p.isAwaiting(request) {
+			p.applyConfirmation(request)
 		}
 	}
 	s.queueReview()

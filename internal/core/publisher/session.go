@@ -43,6 +43,8 @@ type Session struct {
 	heldAt       timing.Time
 	heldCount    int
 	slowUntil    timing.Time // The latest of its publications.
+	hasLeftHold  bool        // Since the last advanceHeldEvidence.
+	contention
 	outages
 	requests
 }
@@ -61,6 +63,10 @@ type Publication struct {
 	slowUntil timing.Time
 	// heldEvidenceAt is the latest evidence that a publication in statusHeld may get.
 	heldEvidenceAt timing.Time
+	// contestedUntil is the argument of the last Registry.HandleContention.
+	contestedUntil timing.Time
+	// awaitedSince is when the oldest request was sent, or could have been, whose answer would give it evidence.
+	awaitedSince timing.Time
 	// isGated is set while a relay may be waiting to start the publication, and its client has not confirmed it.
 	isGated bool
 	// isStandby is set while a newer publication of the name is announced here.

@@ -43,6 +43,33 @@ func TestStandbyPassesNoGateThatPrecedesThatOfItsOrigin(t *testing.T) {
 	})
 }
 
+// The origin has its gate first, and the client confirms its name. It then ends that, before the end of the primary reaches the edge.
+func TestStandbyPassesNoGateThatFollowsItsConfirmation(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.setPathDelay(500 * time.Millisecond)
+		c.origin.Publish("ended")
+		c.advanceTime(2*timing.Lease - (c.mesh.Now+2*timing.Lease)%timing.Tick)
+		c.events = nil
+		c.origin.Unpublish("ended")
+		c.advanceTime(timing.Tick)
+		c.endNames("ended")
+		c.blockAnnouncements(2500 * time.Millisecond)
+		c.advanceTime(timing.Lease)
+		require.Equal(t, []string{"-ended"}, c.events)
+	})
+}
+
+func TestRequestsAccompanyPingsOnlyAroundAGate(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.addPrimary("kept")
+		require.NotZero(t, c.repeatedCount)
+		c.repeatedCount = 0
+		c.advanceTime(time.Minute)
+		require.Zero(t, c.repeatedCount)
+		require.Empty(t, c.requests)
+	})
+}
+
 func TestStandbyKeepsItsRouteAndNeedsNoRequestWithoutAGate(t *testing.T) {
 	runClients(t, func(t *testing.T, c *scriptedClient) {
 		c.addPrimary("taken")
