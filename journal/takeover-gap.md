@@ -27,3 +27,6 @@ In a line with links of 20 ms the gap is 190 to 310 ms. It is the round trip to 
 
 A foreign publisher's evidence is 1.75 s old, so its gap is at least that long. 3 of 8,000 `external-restarts` schedules now have a late start, where 4 had an extra restart.
 The allowance `distant-standby` lost its example: 10,400 runs of that schedule, with 15 times of departure, did not need it. It is deleted.
+
+The first version had a bug of its own, which a fault test showed in 10 of 40 runs. If the older publisher left during the gap at the origin, nothing asked the newer one again,
+although that end was the gate of other relays. Any end during the gap is now a gate too. `TestAbortedTakeoverOfALargeTableDoesNotReappear` no longer accepts a start within 250 ms of its end.

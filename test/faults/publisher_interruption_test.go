@@ -192,8 +192,8 @@ func TestAbortedTakeoverOfALargeTableDoesNotReappear(t *testing.T) {
 		for _, event := range recorder.listEvents() {
 			if !event.IsActive {
 				endTimes[event.Name] = event.time
-			} else if endTime := endTimes[event.Name]; endTime.After(departureTime) {
-				require.Less(t, event.time.Sub(endTime), 250*time.Millisecond, "%s started after both departures, and not in one step", event.Name)
+			} else {
+				require.False(t, endTimes[event.Name].After(departureTime), "%s started %v after an end that followed both departures", event.Name, event.time.Sub(endTimes[event.Name]))
 			}
 		}
 	})

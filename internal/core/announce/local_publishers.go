@@ -15,11 +15,12 @@ func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced b
 		switch publishers.HandleContention(p.ID, findContentionEnd(p)); {
 		case current != nil:
 			publishers.HandleRole(p.ID, p.ID < current.ID)
-		case !wasAnnounced:
-		case a.isTakeoverPending(first): // Other relays can announce either publication meanwhile, so both keep their leases.
+		case !a.isTakeoverPending(first):
+			if wasAnnounced {
+				publishers.HandleAbsence(p.ID)
+			}
+		case wasAnnounced || a.hasJustEnded(first): // Other relays can announce either publication meanwhile, so both keep their leases.
 			publishers.HandleRemoteAbsence(p.ID)
-		default:
-			publishers.HandleAbsence(p.ID)
 		}
 	}
 	if current != nil && current.IsLocal() && a.mayBeAbsentElsewhere(current) {
@@ -45,6 +46,16 @@ func findContentionEnd(p *claims.Publication) timing.Time {
 func (a *Announcer) isTakeoverPending(first *claims.Publication) bool {
 	for p := range first.IterateSiblings() {
 		if a.takeovers.Contains(p.Index) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasJustEnded reports whether any publication of the name has.
+func (a *Announcer) hasJustEnded(first *claims.Publication) bool {
+	for p := range first.IterateSiblings() {
+		if p.IsEnded() && p.GetEndedAt() == a.clock.Now {
 			return true
 		}
 	}
