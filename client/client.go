@@ -203,15 +203,9 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 func (c *Client) maintainSession(session *moqclient.Session) {
 	for session != nil {
 		connectTime := time.Now()
-		if next := c.addresses.findConnectedRelay(c.ctx, session.GetTransport()); next != nil {
-			c.logger.Info("moved to another relay, because the previous one is cut off from its mesh")
+		if next := c.monitorSession(session); next != nil {
 			session = c.startSessionUnlessStopped(next)
 			continue
-		}
-		select {
-		case <-session.Context().Done():
-		case <-session.GetGoaway():
-		case <-c.ctx.Done():
 		}
 		if time.Since(connectTime) > maxRetryDelay {
 			c.addresses.resetDelays()
@@ -248,7 +242,7 @@ func (c *Client) moveSession(current *moqclient.Session) (transport.Session, err
 		return nil, err
 	}
 	defer context.AfterFunc(current.Context(), cancel)()
-	next, err := c.addresses.raceAddresses(ctx, dialPolicy{needsAcceptance: true, isRetryable: func(_ *relayAddress, err error) bool {
+	next, err := c.addresses.raceAddresses(ctx, dialPolicy{accept: acceptConnectedRelay, isRetryable: func(_ *relayAddress, err error) bool {
 		c.logger.Debug("move failed", "error", err)
 		return true
 	}})
@@ -266,17 +260,18 @@ func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, e
 	c.addresses.recordSessionEnd(cause)
 	var hasAnyRefused, hasPreviousRefused atomic.Bool
 	previous, startTime := c.addresses.accepting, c.addresses.acceptedUntil
-	next, err := c.addresses.raceAddresses(c.ctx, dialPolicy{
-		needsAcceptance: hasErrorCode(cause, transport.CodeUnauthorized) || hasErrorCode(cause, transport.CodeLimitExceeded),
-		isRetryable: func(address *relayAddress, err error) bool {
-			if c.logger.Debug("reconnection failed", "error", err); errors.Is(err, ErrUnauthorized) {
-				hasAnyRefused.Store(true)
-				hasPreviousRefused.CompareAndSwap(false, address == previous)
-				return false
-			}
-			return !hasAnyRefused.Load() || !hasPreviousRefused.Load() && time.Since(startTime) < maxRestartTime
-		},
-	})
+	// An address that refuses is repeated too: a relay fetches a new key only after the first token that needs it.
+	policy := dialPolicy{isRetryable: func(address *relayAddress, err error) bool {
+		if c.logger.Debug("reconnection failed", "error", err); errors.Is(err, ErrUnauthorized) {
+			hasAnyRefused.Store(true)
+			hasPreviousRefused.CompareAndSwap(false, address == previous)
+		}
+		return !hasAnyRefused.Load() || !hasPreviousRefused.Load() && time.Since(startTime) < maxRestartTime
+	}}
+	if hasErrorCode(cause, transport.CodeUnauthorized) || hasErrorCode(cause, transport.CodeLimitExceeded) {
+		policy.accept = acceptAnyRelay
+	}
+	next, err := c.addresses.raceAddresses(c.ctx, policy)
 	if err == nil {
 		c.logger.Info("connection restored")
 	}

@@ -18,22 +18,23 @@ import (
 )
 
 // dialer opens a session to one relay. timeout runs from the resolution of its host name.
-// If needsAcceptance is set, it returns the error of waitForAcceptance.
-type dialer func(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error)
+// If accept is not nil, it returns the error of that.
+type dialer func(ctx context.Context, timeout time.Duration, accept acceptor) (transport.Session, error)
+
+// acceptor waits for the relay to accept session, and returns why it is of no use.
+type acceptor func(ctx context.Context, session transport.Session) error
 
 // newDialer returns a dialer that tries the other relays of the host name while it waits for an acceptance.
 func newDialer(address string, getOptions func() clientquic.DialOptions) dialer {
 	var minDuration atomic.Int64 // Of a successful dial. An attempt can outlive its race.
 	minDuration.Store(int64(maxRoundTrip))
-	return func(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
+	return func(ctx context.Context, timeout time.Duration, accept acceptor) (transport.Session, error) {
 		ctx, cancel := context.WithTimeout(ctx, resolutionTimeout+timeout)
 		defer cancel()
 		options := getOptions()
 		options.HandshakeTimeout = timeout
 		options.PortProbeDelay = time.Duration(minDuration.Load())*3/2 + clientquic.PortProbeInterval
-		if needsAcceptance {
-			options.WaitForAcceptance = waitForAcceptance
-		}
+		options.WaitForAcceptance = accept
 		startTime := time.Now()
 		session, err := clientquic.Dial(ctx, address, options)
 		if err == nil {
@@ -108,9 +109,9 @@ func (l *addressList) listCandidates() []*relayAddress {
 
 // dialPolicy says how raceAddresses treats an attempt.
 type dialPolicy struct {
-	// needsAcceptance is set if the client is going to leave a working session for the new one, or has just been refused.
-	needsAcceptance bool
-	isRetryable     func(address *relayAddress, err error) bool
+	// accept is set if the client is going to leave a working session for the new one, or has just been refused.
+	accept      acceptor
+	isRetryable func(address *relayAddress, err error) bool
 }
 
 // dialFirstSession repeats only the attempts at a relay that is busy or out of service.
@@ -125,18 +126,6 @@ func (l *addressList) dialFirstSession(ctx context.Context) (transport.Session, 
 		isTemporary := errors.Is(err, clientquic.ErrHandshakeRefused) || errors.Is(err, context.DeadlineExceeded)
 		return isTemporary && (time.Since(startTime) < dialTimeout || isAnyBusy.Load() && time.Since(startTime) < maxBusyDialTime)
 	}})
-}
-
-// findConnectedRelay returns a session with a relay that is not isolated if that of current is, and otherwise nil.
-func (l *addressList) findConnectedRelay(ctx context.Context, current transport.Session) transport.Session {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	defer context.AfterFunc(current.Context(), cancel)()
-	if len(l.addresses) == 1 || current.GetProtocol() != transport.ProtocolClient || !errors.Is(probeRelay(ctx, current), errIsolated) {
-		return nil
-	}
-	next, _ := l.raceAddresses(ctx, dialPolicy{needsAcceptance: true, isRetryable: func(*relayAddress, error) bool { return false }})
-	return next
 }
 
 // redialCurrent dials the address of the latest session, which has ended with cause, until it accepts or refuses the credentials.
@@ -198,29 +187,37 @@ func (a *relayAddress) repeatAttempts(ctx context.Context, policy dialPolicy, st
 		if !wait.Sleep(ctx, delay) {
 			return nil, errors.Join(lastErr, ctx.Err())
 		}
-		session, err := a.attemptSession(ctx, timeout, policy.needsAcceptance)
+		session, err := a.attemptSession(ctx, timeout, policy.accept)
 		if lastErr = err; err == nil || ctx.Err() != nil || !policy.isRetryable(a, err) {
 			return session, err
 		}
 	}
 }
 
-func (a *relayAddress) attemptSession(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
-	session, err := a.dial(ctx, timeout, needsAcceptance)
+func (a *relayAddress) attemptSession(ctx context.Context, timeout time.Duration, accept acceptor) (transport.Session, error) {
+	session, err := a.dial(ctx, timeout, accept)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("no relay answered: %w", err)
 	}
 	return session, translateError(err)
 }
 
-// waitForAcceptance returns the relay's refusal, which over raw QUIC follows the handshake. A relay answers
-// or resets a request only on a session that it has accepted. One that is still open when ctx ends counts as accepted.
-func waitForAcceptance(ctx context.Context, session transport.Session) error {
+// acceptConnectedRelay returns errIsolated, or the relay's refusal, which over raw QUIC follows the handshake. A relay
+// answers or resets a request only on a session that it has accepted. One that is still open when ctx ends counts as accepted.
+func acceptConnectedRelay(ctx context.Context, session transport.Session) error {
 	err := probeRelay(ctx, session)
 	if errors.Is(err, errIsolated) {
 		session.Close(transport.CodeCancelled, "")
 	}
 	return err
+}
+
+// acceptAnyRelay is acceptConnectedRelay for a client without a session, which prefers an isolated relay to none.
+func acceptAnyRelay(ctx context.Context, session transport.Session) error {
+	if err := probeRelay(ctx, session); !errors.Is(err, errIsolated) {
+		return err
+	}
+	return nil
 }
 
 var errIsolated = errors.New("the relay is cut off from its mesh")

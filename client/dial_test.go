@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,4 +98,33 @@ func TestRefusalOfAFallbackStopsTheClientOnlyIfItsOwnRelayStaysAway(t *testing.T
 			assert.ErrorIs(t, context.Cause(client.Context()), expectedErr, "downtime %v", downtime)
 		})
 	}
+}
+
+func TestFallbackThatHasRefusedTheCredentialsOnceIsDialedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { advanceTime(time.Minute) })
+		var originDialCount, fallbackDialCount atomic.Int64
+		client, err := startScriptedClient(t,
+			func(ctx context.Context) (transport.Session, error) {
+				if originDialCount.Add(1) > 1 {
+					return dialSilentAddress(ctx)
+				}
+				return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
+			},
+			func(context.Context) (transport.Session, error) {
+				if fallbackDialCount.Add(1) == 1 {
+					return nil, ErrUnauthorized
+				}
+				return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
+			},
+		)
+		require.NoError(t, err)
+		defer client.Close()
+		advanceTime(time.Second)
+		lost, _ := client.getSession()
+		lost.Close()
+		advanceTime(time.Second)
+		session, _ := client.getSession()
+		assert.NoError(t, session.Context().Err())
+	})
 }

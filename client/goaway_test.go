@@ -38,7 +38,7 @@ func TestClientTriesTheDestinationOfAGoawayBeforeItsOwnAddresses(t *testing.T) {
 			var connected recorder[string]
 			var sessions recorder[transport.Session]
 			newScriptedDialer := func(_ int, address string) dialer {
-				return func(context.Context, time.Duration, bool) (transport.Session, error) {
+				return func(context.Context, time.Duration, acceptor) (transport.Session, error) {
 					if address == testCase.downAddress {
 						return nil, errors.New("relay is down")
 					}
@@ -138,7 +138,7 @@ func startMoveToNearerRelay(t *testing.T, publicationAge, cutDuration time.Durat
 	near := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond})
 	dialed := make(chan transport.Session, 1)
 	dialed <- distant.Dialer
-	client, err := startClient(t.Context(), []dialer{func(context.Context, time.Duration, bool) (transport.Session, error) { return <-dialed, nil }}, nil, nil)
+	client, err := startClient(t.Context(), []dialer{func(context.Context, time.Duration, acceptor) (transport.Session, error) { return <-dialed, nil }}, nil, nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	requestAnnouncements := func(link *transporttest.Link) transport.Stream {

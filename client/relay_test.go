@@ -39,12 +39,12 @@ type scriptedRelay struct {
 func startScriptedClient(t *testing.T, openers ...func(context.Context) (transport.Session, error)) (*Client, error) {
 	var dialers []dialer
 	for _, openSession := range openers {
-		dialers = append(dialers, func(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
+		dialers = append(dialers, func(ctx context.Context, timeout time.Duration, accept acceptor) (transport.Session, error) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			session, err := openSession(ctx)
-			if err == nil && needsAcceptance {
-				err = waitForAcceptance(ctx, session)
+			if err == nil && accept != nil {
+				err = accept(ctx, session)
 			}
 			return session, err
 		})

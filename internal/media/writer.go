@@ -89,16 +89,17 @@ func (w *Writer) storeRecord(record Record) {
 	if existing := w.replica.findEntry(record.Range.Start); existing == nil || existing.IsAssumed {
 		w.tail.addRecord(record)
 		w.unsent.Add(record.Range)
-		w.unsentBytes += getPayloadBytes(record)
+		w.unsentBytes += record.Object.GetBacklogBytes()
 	}
 	w.replica.storeRecord(record)
 }
 
-func getPayloadBytes(record Record) int {
-	if record.Object == nil {
+// GetBacklogBytes returns the part of o in Writer.GetUnsentBytes. It is 0 only for a nil o, because empty objects fill a cache too.
+func (o *Object) GetBacklogBytes() int {
+	if o == nil {
 		return 0
 	}
-	return len(record.Object.Payload)
+	return max(len(o.Payload), 1)
 }
 
 // End ends the log after its last written position. Earlier positions without a record are lost.
@@ -200,7 +201,7 @@ func (w *Writer) handleDelivery(record Record) {
 func (w *Writer) removeUnsent(record Record) bool {
 	wasUnsent := record.Kind == RecordObject && w.unsent.Overlaps(record.Range)
 	if w.unsent.Remove(record.Range); wasUnsent {
-		w.unsentBytes -= getPayloadBytes(record)
+		w.unsentBytes -= record.Object.GetBacklogBytes()
 		callIfSet(w.onChange)
 	}
 	return wasUnsent

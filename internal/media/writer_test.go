@@ -108,3 +108,13 @@ func TestSessionThatBeginsJustBeforeTheTimeoutTakesTheLog(t *testing.T) {
 	p.runUntilIdle()
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
 }
+
+func TestEmptyObjectsCountAsABacklog(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.link.holdsRecords = true
+	p.publisher.writeObjects(10, 0)
+	require.Equal(t, 10, p.publisher.GetUnsentBytes())
+	p.publisher.link.holdsRecords = false
+	p.runUntilIdle()
+	require.Zero(t, p.publisher.GetUnsentBytes())
+}

@@ -95,22 +95,22 @@ func (w *TrackWriter) WriteFrame(payload []byte) error {
 	if len(payload) > MaxFrameBytes {
 		return &CodedError{transport.CodeFrameTooLarge, fmt.Sprintf("frame has %d bytes, the limit is %d", len(payload), MaxFrameBytes)}
 	}
-	return w.queueObject(&media.Object{Payload: bytes.Clone(payload)}, len(payload))
+	return w.queueObject(&media.Object{Payload: bytes.Clone(payload)})
 }
 
 // FinishGroup completes the current group, if there is one. A new subscriber
 // starts at the first frame of the newest group.
 func (w *TrackWriter) FinishGroup() {
-	_ = w.queueObject(nil, 0) // A closed track has no current group.
+	_ = w.queueObject(nil) // A closed track has no current group.
 }
 
-func (w *TrackWriter) queueObject(object *media.Object, byteCount int) error {
+func (w *TrackWriter) queueObject(object *media.Object) error {
 	w.mutex.Lock()
 	if w.isClosed {
 		w.mutex.Unlock()
 		return ErrTrackClosed
 	}
-	w.queue, w.queuedBytes = append(w.queue, object), w.queuedBytes+byteCount
+	w.queue, w.queuedBytes = append(w.queue, object), w.queuedBytes+object.GetBacklogBytes()
 	isFirst, isFull := len(w.queue) == 1, len(w.queue) >= maxQueuedFrames || w.queuedBytes >= maxQueuedBytes
 	w.mutex.Unlock()
 	if loop := w.source.publisher.endpoint.loop; isFull {

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
+)
+
+// isolationCheckPeriod is how often a client with other addresses asks whether its relay is isolated.
+const isolationCheckPeriod = 5 * time.Second
+
+var errNoAcknowledgement = errors.New("the relay acknowledges no packet")
+
+// monitorSession returns a session with another relay if that of current is isolated, or does not hear
+// this publisher. It returns nil once current has ended or got GOAWAY, or the client has stopped.
+func (c *Client) monitorSession(current *moqclient.Session) transport.Session {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-current.Context().Done():
+		case <-current.GetGoaway():
+		case <-ctx.Done():
+		}
+		cancel()
+	}()
+	for canMove := len(c.addresses.addresses) > 1 && current.HasRecords(); canMove && ctx.Err() == nil; {
+		cause := c.checkRelay(ctx, current.GetTransport())
+		if cause == nil {
+			continue
+		}
+		dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+		next, err := c.addresses.raceAddresses(dialContext, dialPolicy{accept: acceptConnectedRelay, isRetryable: func(*relayAddress, error) bool { return false }})
+		if cancelDial(); err == nil {
+			c.logger.Info("moved to another relay", "cause", cause)
+			return next
+		}
+		if errors.Is(cause, errIsolated) {
+			wait.Sleep(ctx, isolationCheckPeriod)
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// checkRelay returns errIsolated at once, errNoAcknowledgement as soon as that holds, or nil after isolationCheckPeriod.
+func (c *Client) checkRelay(ctx context.Context, session transport.Session) error {
+	for endTime, needsProbe := time.Now().Add(isolationCheckPeriod), true; time.Now().Before(endTime) && ctx.Err() == nil; {
+		if needsProbe {
+			if err := c.probeUplink(ctx, session); err != nil {
+				return err
+			}
+		}
+		if c.publisher.CountBroadcasts() == 0 {
+			needsProbe = false
+			wait.Sleep(ctx, time.Second)
+			continue
+		}
+		sampleID := getSampleID(session)
+		if wait.Sleep(ctx, keepAlivePeriod); getSampleID(session) == sampleID {
+			sendPing(session)
+			wait.Sleep(ctx, keepAlivePeriod)
+		}
+		needsProbe = getSampleID(session) == sampleID
+	}
+	return nil
+}
+
+// probeUplink asks for the state of the relay. A relay that is only busy still acknowledges packets.
+// The idle timeout does not notice a cut of the uplink, because the relay's pings keep arriving.
+func (c *Client) probeUplink(ctx context.Context, session transport.Session) error {
+	probeContext, cancel := context.WithTimeout(ctx, 2*maxRoundTrip)
+	defer cancel()
+	sampleID := getSampleID(session)
+	switch err := probeRelay(probeContext, session); {
+	case errors.Is(err, errIsolated):
+		return err
+	case ctx.Err() == nil && probeContext.Err() != nil && getSampleID(session) == sampleID && c.publisher.CountBroadcasts() > 0:
+		return errNoAcknowledgement
+	}
+	return nil
+}
+
+// getSampleID returns a value that changes with each acknowledgement, unless its round trip equals the previous one.
+func getSampleID(session transport.Session) int64 {
+	if client, isClient := session.(transport.ClientSession); isClient {
+		return client.GetPinger().GetMeasurement().SampleID
+	}
+	return 0
+}
+
+func sendPing(session transport.Session) {
+	if client, isClient := session.(transport.ClientSession); isClient {
+		client.GetPinger().SendProbe()
+	}
+}

@@ -1,0 +1,9 @@
+# `Shutdown` just after a crash of the origin does not use a fallback (open)
+
+- **Found by** an independent model tester of the clients.
+- **How it showed:** The origin was killed for good, and the input of `publish` ended 0.5 s later. The last 10 of 20 lines did not arrive, and the command failed. With 4 s between the two, they arrived through the fallback.
+- **Cause:** The client ends its names at once, before it has noticed the crash. Viewers look for the frames of an ended name only at its last origin.
+- **Considered, not built:** Confirm the session before the end, and otherwise move first. That delays each end by a round trip. The move comes 2 to 3 s after the crash,
+  when distant leases may have expired, so the name could start again after its publisher has left. An announcement's promises rank above a loss that is reported.
+  A fix needs a publication that serves frames and is never announced, which is a new message for all relays.
+- **Test:** `TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback`, an expected failure.

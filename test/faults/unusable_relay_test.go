@@ -1,0 +1,88 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func TestClientLeavesARelayThatBecomesIsolated(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		hub := startRelay(t, "hub")
+		path := startPath(t, hub.peerAddress, netem.Properties{})
+		edge := startRelay(t, "edge", "--peer", path.address)
+		startRelay(t, "other", "--peer", hub.peerAddress)
+		hub.waitForLinks(t, 2)
+		recorder := recordWatch(t, dialClient(t, edge.clientAddress, hub.clientAddress), "")
+		time.Sleep(time.Second)
+		path.setProperties(netem.Properties{IsCut: true})
+		require.NoError(t, dialClient(t, hub.clientAddress).Publish(nil, "x"))
+		recorder.waitForCounts(t, eventCounts{startCount: 1}, 20*time.Second)
+	})
+}
+
+func TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		peer := startRelay(t, "peer")
+		relay := startRelay(t, "a", "--peer", peer.peerAddress, "--max-client-sessions", "2")
+		relay.waitForLinks(t, 1)
+		peer.stopProcess(t, syscall.SIGKILL)
+		require.Eventually(t, func() bool {
+			status, err := relay.getStatusSource().GetStatus(t.Context())
+			return err == nil && status.State == admin.StateIsolated
+		}, setupTimeout, pollInterval)
+		recorder, other := recordWatch(t, dialClient(t, relay.clientAddress), ""), dialClient(t, relay.clientAddress)
+		time.Sleep(time.Second)
+		require.NoError(t, dialClient(t, relay.clientAddress).Publish(nil, "x"))
+		time.Sleep(time.Second)
+		require.Zero(t, recorder.getCounts())
+		other.Close()
+		recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	})
+}
+
+func TestPublisherWhoseUplinkIsCutMovesWithinItsLease(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 250 * time.Millisecond {
+		runVirtualSubtest(t, delay.String(), func(t *testing.T) {
+			fallback := startRelay(t, "fallback")
+			origin := startRelay(t, "origin", "--peer", fallback.peerAddress)
+			fallback.waitForLinks(t, 1)
+			path := startPath(t, origin.clientAddress, netem.Properties{})
+			require.NoError(t, dialClient(t, path.address, fallback.clientAddress).Publish(nil, "x"))
+			recorder := recordWatch(t, dialClient(t, fallback.clientAddress), "")
+			recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+			time.Sleep(4*time.Second + delay)
+			path.setDirection(0, netem.Properties{IsCut: true})
+			time.Sleep(3 * maxEndDelay)
+			require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
+		})
+	}
+}
+
+// Another relay could serve the frames only under an announcement, which would start the name again after its end.
+func TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fallback := startRelay(t, "fallback")
+		origin := startRelay(t, "origin", "--peer", fallback.peerAddress)
+		fallback.waitForLinks(t, 1)
+		publisher := dialClient(t, origin.clientAddress, fallback.clientAddress)
+		require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
+		startSubscriptionWithFrame(t, dialClient(t, fallback.clientAddress), "x")
+		origin.stopProcess(t, syscall.SIGKILL)
+		time.Sleep(500 * time.Millisecond)
+		violation := publisher.Shutdown(context.Background())
+		require.True(t, violation == nil || errors.Is(violation, client.ErrDeliveryUnknown), "Shutdown returned %v", violation)
+		testsupport.ExpectFailure(t, violation)
+	})
+}
