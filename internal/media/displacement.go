@@ -21,6 +21,9 @@ func (w *Writer) handleAttachment(d *reader) {
 }
 
 func (w *Writer) handleDeparture(d *reader, cause departure) {
+	if w.IsResultFinal() {
+		return
+	}
 	s := &w.displacement
 	if cause.isDisplaced {
 		s.isDisplaced, s.head, s.time = true, cause.head, w.replica.node.now
@@ -41,12 +44,21 @@ func (w *Writer) recordFinalReaders() {
 	w.displacement.finalReaders = slices.DeleteFunc(slices.Clone(w.replica.readers), func(d *reader) bool { return !d.isSubscription() })
 }
 
-// handleSuccessor is called when a viewer demands the next log of the track, so the
-// publication is announced again. The displaced viewers then fetch the rest of this one first.
-func (w *Writer) handleSuccessor() {
-	if r := w.replica; w.isWithheld() && !r.evicted.Overlaps(Range{w.displacement.head, r.head}) {
-		w.displacement.isDisplaced, r.useTime = false, r.node.now
+// handleReturn is called when an origin subscribes without ranges: it serves the ended log to a viewer from its cache, as after a failback.
+func (w *Writer) handleReturn() {
+	if w.isWithheld() {
+		w.displacement.isDisplaced = false
 		callIfSet(w.onChange)
+	}
+}
+
+// reportReturn subscribes to the publisher of an offered log for a new reader, although the cache has all records. See handleReturn.
+func (r *replica) reportReturn() {
+	isNew := func(d *reader) bool { return d.requestTime > r.reportTime }
+	if r.offer != nil && !r.offer.session.isClosed && slices.ContainsFunc(r.readers, isNew) {
+		r.reportTime = r.node.now
+		r.switchUpstream(r.offer.session, r.node.makeInterruption())
+		r.upstream.requestRanges(nil)
 	}
 }
 

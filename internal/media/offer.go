@@ -97,7 +97,9 @@ func (d *reader) isReadingEndedLog(since timing.Time) bool {
 func (r *replica) reviewEndedUpstream() {
 	reportTime := max(r.reportTime, r.endTime)
 	switch u := r.upstream; {
-	case u == nil || !r.hasEnded() || u.session.config.IsAdapter:
+	case u == nil:
+		r.reportReturn()
+	case !r.hasEnded() || u.session.config.IsAdapter:
 	case r.hasReceivedOrderedLog():
 		u.cancelSubscription(departure{})
 	case r.node.now-reportTime >= RetryInterval && slices.ContainsFunc(r.readers, func(d *reader) bool { return d.isReadingEndedLog(reportTime) }):

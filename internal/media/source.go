@@ -135,7 +135,6 @@ func (s *Source) answerDemand(trackName string, outcome reply) {
 func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	if previous := s.findNewestWriter(trackName); previous != nil {
 		previous.End(EndStopped, 0)
-		previous.handleSuccessor()
 	}
 	previous := s.endedLogs[trackName]
 	if previous.isStopped {

@@ -44,6 +44,9 @@ func (s *Session) handleRequest(message Request) error {
 		return nil // The request has crossed a Reset.
 	case b == nil:
 		b = s.addSubscription(message.Subscription, s.node.openTrack(message.Track).openReplica(message.Log))
+		if w := b.replica.writer; w != nil && len(message.Ranges) == 0 {
+			w.handleReturn()
+		}
 	case b.replica.header.ID != message.Log || b.replica.track.key != message.Track:
 		return fmt.Errorf("request changes the track or the log of subscription %d", b.id)
 	}

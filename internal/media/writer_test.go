@@ -45,9 +45,36 @@ func TestFailbackRevokesTheErrorOfALogThatWasCompletedDuringTheTakeover(t *testi
 	p.viewer.SetAnnounced(p.publisher.publication)
 	p.advanceTime(RetryInterval)
 	require.Equal(t, 4, p.viewer.getReception().objectCount)
+	require.Equal(t, ResultComplete, first.GetResult())
+}
+
+func TestNextLogOfAnotherViewerDoesNotHideATakeover(t *testing.T) {
+	p := startTakeover(t)
+	first := p.publisher.Writer
+	first.End(EndStopped, 0)
+	p.viewer.Close()
+	p.advanceTime(RetryInterval)
+	p.addEdgeViewer(ViewerConfig{})
+	p.advanceTime(RetryInterval)
+	require.Equal(t, 2, p.publisher.logCount)
+	require.Equal(t, ResultMissing, first.GetResult())
+}
+
+// A relay reports a displacement only when its last viewer leaves.
+func TestViewerThatHasNotFollowedATakeoverDoesNotHideIt(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.addEdgeViewer(ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
+	p.runUntilIdle()
+	p.publisher.writeGroups(1, 10)
+	p.advanceTime(announcementLinger)
+	p.publisher.End(EndLeft, 0)
+	p.runUntilIdle()
+	require.Equal(t, 2, p.viewer.getReception().objectCount)
 	var violation error
-	if first.GetResult() == ResultMissing {
-		violation = errors.New("the result of the writer is missing, although its viewer has every object")
+	if p.publisher.GetResult() == ResultComplete {
+		violation = errors.New("the result of the writer is complete, although a takeover has kept a group from one of its viewers")
 	}
 	testsupport.ExpectFailure(t, violation)
 }
