@@ -55,6 +55,7 @@ type linkEnd struct {
 	holdsRecords bool // It sends only messages.
 	isCongested  bool // Its link, and not its node, is the cause of holdsRecords.
 	rejectCode   uint64
+	dropsLocate  bool // It sends no QueryLocate, which an adapter would not answer.
 	editMessage  func(Message) Message // Of those that it sends. It may be nil.
 }
 
@@ -103,6 +104,9 @@ func (e *linkEnd) transferOutput(tb testing.TB) (hasOutput bool) {
 	for message := e.TakeMessage(); message != nil; message = e.TakeMessage() {
 		if e.editMessage != nil {
 			message = e.editMessage(message)
+		}
+		if query, isQuery := message.(Query); isQuery && query.Kind == QueryLocate && e.dropsLocate {
+			continue
 		}
 		if hasOutput = true; e.remote.rejectCode != 0 {
 			e.remote.RejectMessage(message, e.remote.rejectCode)

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +78,22 @@ func TestRequestsThatReplaceEachOtherDoNotKeepAnUnconfirmedLocationAlive(t *test
 		require.NoError(t, peer.HandleMessage(Cancel{Subscription: request.Subscription}))
 	}
 	t.Fatalf("the relay has held %d requests in succession, expected an Unavailable", request.Subscription)
+}
+
+func TestFormerOriginFindsAMovedLogBehindAnAdapter(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	p.publisher.link.closeLink(true)
+	p.peerLink.closeLink(true)
+	p.publisher.moveTo(p.edge, 2)
+	p.viewer.SetAnnounced(p.publisher.publication)
+	p.publisher.writeGroups(1, 10)
+
+	link := p.origin.linkTo(p.edge)
+	link.dropsLocate, p.origin.routes[2] = true, Route{Session: link.Session}
+	p.viewer.link.closeLink(true)
+	p.nodes[slices.IndexFunc(p.nodes, func(n *testNode) bool { return n.Node == p.viewer.track.node })].routeThrough(p.origin)
+	p.publisher.writeGroups(1, 10)
+	p.advanceTime(2 * RetryInterval)
+	require.Equal(t, makeReception(6), p.viewer.getReception())
 }

@@ -148,17 +148,20 @@ func (s *Session) HandleProgress(id SubscriptionID) {
 	}
 }
 
-// PushRecord stores a record of a log that an Answer has described, without a subscription. It is for
-// an adapter whose source sends from the Query on. It ignores a log that the node does not have,
-// and an assumption about one that another session supplies.
+// PushRecord stores a record without a subscription. It is for an adapter whose source sends from the Query on, and repeats nothing.
+// The node keeps the log even if it has abandoned that Query. It ignores an assumption about a log that another session supplies.
 func (s *Session) PushRecord(track Track, log LogID, record Record) error {
-	err := validateRecord(record)
-	if r := s.node.findReplica(track, log); err == nil && r != nil && r.writer == nil {
-		if hasOtherRoute := r.upstream != nil && r.upstream.session != s; !hasOtherRoute || !record.IsAssumed {
-			r.storeRecord(record)
-		}
+	if err := validateRecord(record); err != nil {
+		return err
 	}
-	return err
+	r := s.node.findReplica(track, log)
+	if r == nil {
+		r = s.node.openTrack(track).openReplica(log)
+	}
+	if hasOtherRoute := r.upstream != nil && r.upstream.session != s; r.writer == nil && (!hasOtherRoute || !record.IsAssumed) {
+		r.storeRecord(record)
+	}
+	return nil
 }
 
 // RejectMessage replaces HandleMessage for a message that is not admitted. It replies to a Query or a Request with code.

@@ -170,7 +170,7 @@ func (f *feed) acceptUpstream(u *upstream) {
 		f.log.info, f.log.isDescribed, f.log.describeTime = info, true, f.getTime()
 	}
 	f.setActive(u)
-	f.reviewQueries() // The node ignores the records of a log that it has not been told of.
+	f.reviewQueries() // The description of a log precedes its records.
 }
 
 func (f *feed) setActive(u *upstream) {

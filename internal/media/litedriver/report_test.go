@@ -160,3 +160,18 @@ func TestOrderOfALogCrossesADeliveryReport(t *testing.T) {
 		viewer.requireHistory("0.0 1.0 2.0")
 	})
 }
+
+func TestViewerGetsTheFramesThatFollowedAnAbandonedQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t)
+		source, first := n.routeToScriptedSource(configureRemote(lite.RemotePeer)), n.startViewer()
+		advanceTime(2 * linkDelay)
+		n.loop.Call(first.viewer.Close)
+		group := source.acceptWithReport(0, testLogID).openGroup(0, wholeFrame)
+		second := n.startViewer()
+		advanceTime(linkDelay)
+		writeBytes(t, group, []byte(wholeFrame))
+		advanceTime(time.Second)
+		second.requireHistory("0.0 0.1")
+	})
+}
