@@ -55,7 +55,7 @@ type linkEnd struct {
 	holdsRecords bool // It sends only messages.
 	isCongested  bool // Its link, and not its node, is the cause of holdsRecords.
 	rejectCode   uint64
-	dropsLocate  bool // It sends no QueryLocate, which an adapter would not answer.
+	dropsLocate  bool                  // It sends no QueryLocate, which an adapter would not answer.
 	editMessage  func(Message) Message // Of those that it sends. It may be nil.
 }
 

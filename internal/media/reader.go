@@ -64,9 +64,6 @@ func (d *reader) detachFromReplica(cause departure) {
 	if r.writer != nil {
 		r.writer.handleDeparture(d, cause)
 	}
-	if !cause.isDisplaced && r.node.now < r.departure.lingerEnd {
-		cause.isDisplaced, cause.head = r.departure.isDisplaced, r.departure.head
-	}
 	cause.isInterrupted = cause.isInterrupted || r.departure.isInterrupted && r.node.now < r.departure.lingerEnd
 	cause.lingerEnd = max(cause.lingerEnd, r.departure.lingerEnd)
 	r.readers, r.departure, r.useTime = removeElement(r.readers, d), cause, r.node.now

@@ -68,7 +68,6 @@ func TestViewerThatHasNotFollowedATakeoverDoesNotHideIt(t *testing.T) {
 	p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
 	p.runUntilIdle()
 	p.publisher.writeGroups(1, 10)
-	p.advanceTime(announcementLinger)
 	p.publisher.End(EndLeft, 0)
 	p.runUntilIdle()
 	require.Equal(t, 2, p.viewer.getReception().objectCount)
@@ -88,17 +87,14 @@ func TestNextOriginDoesNotHideATakeover(t *testing.T) {
 	require.Equal(t, ResultMissing, p.publisher.GetResult())
 }
 
-func TestViewerThatLeavesDuringATakeoverDoesNotHideIt(t *testing.T) {
+// A viewer behind version 0.3 takes a move for a takeover, and reads the same log again under the next publication.
+func TestViewerThatContinuesAfterADisplacementDoesNotFailThePublisher(t *testing.T) {
 	p := newTestPath(t, ViewerConfig{})
-	other := p.addEdgeViewer(ViewerConfig{})
+	p.addEdgeViewer(ViewerConfig{})
 	p.publisher.writeGroups(1, 10)
-	p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
-	p.runUntilIdle()
-	other.Close()
-	p.publisher.writeGroups(1, 10)
-	p.publisher.End(EndLeft, 0)
-	p.runUntilIdle()
-	require.Equal(t, ResultMissing, p.publisher.GetResult())
+	p.viewer.SetAnnounced(Publication{})
+	p.publisher.writeGroups(2, 10)
+	p.publisher.completeAndExit(p.origin)
 }
 
 func TestReconnectionsDoNotPostponeTheResultOfAWriter(t *testing.T) {
