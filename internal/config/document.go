@@ -141,6 +141,11 @@ func (d *Document) ExtendSettings(settings Settings) Settings {
 	return settings
 }
 
+// HasLinks reports whether the section of any relay has a peer. d may be nil.
+func (d *Document) HasLinks() bool {
+	return d != nil && slices.ContainsFunc(slices.Collect(maps.Values(d.Relays)), func(section RelaySection) bool { return len(section.Peers) > 0 })
+}
+
 func mergeLists(lists ...[]string) []string {
 	merged := slices.Concat(lists...)
 	slices.Sort(merged)

@@ -25,6 +25,8 @@ type health struct {
 	lacksDocument atomic.Bool
 	lacksKeys     bool
 	linkingSince  time.Duration
+	// hasPlannedLinks is source.State.HasLinks.
+	hasPlannedLinks bool
 	// isStopping is set for the whole drain, and Relay.isDraining only once the clients have had their time.
 	isStopping   bool
 	drainTimeout time.Duration

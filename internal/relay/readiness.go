@@ -125,14 +125,15 @@ func (r *Relay) hasBecomeIsolatedLocked() bool {
 	return r.health.hasHadTable && r.isIsolatedLocked()
 }
 
-// isIsolatedLocked reports whether the relay has peers, of which none is up.
+// isIsolatedLocked reports whether the relay has peers, or a source with links between others, and no peer is up.
 func (r *Relay) isIsolatedLocked() bool {
 	for _, p := range r.peers {
 		if p.getStateLocked() == admin.PeerUp {
 			return false
 		}
 	}
-	return len(r.externalPeers) == 0 && (len(r.peers) > 0 || len(r.appendUnlinkedPeersLocked(nil)) > 0)
+	expectsInboundPeer := r.health.hasPlannedLinks && len(r.peerEntries.entries) == 0
+	return len(r.externalPeers) == 0 && (len(r.peers) > 0 || expectsInboundPeer || len(r.appendUnlinkedPeersLocked(nil)) > 0)
 }
 
 // isFirstOfFleetLocked reports whether the relay is in its own list of peers, and no other relay of that list exists.

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -78,5 +79,33 @@ func TestRelayHasNotStartedWithoutItsSourceOrTheTableOfASilentPeer(t *testing.T)
 		origin.socket.applyChange(func() { origin.socket.isSilent = false })
 		waitUntil(t, "the relay has started", edge.HasStarted)
 		require.Equal(t, 1, edge.getStatus().Counts.AnnouncedBroadcasts)
+	})
+}
+
+func TestRelayThatDialsNobodyInAPlannedMeshIsNotReadyWithoutALink(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		path := t.TempDir() + "/source.toml"
+		writeSource := func(content string) { require.NoError(t, os.WriteFile(path, []byte("version = 1\n"+content), 0o600)) }
+		withSource := func(options *relay.Options) { options.Settings.Source = path }
+		writeSource("[relay.other]\npeer = ['127.0.0.1:1']")
+		gateway := startRelay(t, "gateway", withSource)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, admin.StateIsolated, gateway.GetState())
+		require.NoError(t, gateway.SetCordoned(true))
+		require.True(t, gateway.getStatus().LacksTable)
+		require.NoError(t, gateway.SetCordoned(false))
+
+		writeSource(fmt.Sprintf("[relay.edge]\npeer = [%q]", gateway.GetPeerAddress()))
+		edge := startRelay(t, "edge", withSource)
+		edge.waitForState(admin.StateReady)
+		gateway.waitForState(admin.StateReady)
+
+		writeSource("[relay.other]\npeer = ['127.0.0.1:1']")
+		time.Sleep(time.Minute)
+		require.Equal(t, admin.StateIsolated, edge.GetState())
+
+		writeSource("")
+		time.Sleep(time.Minute)
+		require.Equal(t, admin.StateReady, gateway.GetState())
 	})
 }

@@ -114,6 +114,6 @@ func (r *Relay) setMissingSourcesLocked(state source.State) {
 		r.health.linkingSince = r.node.Table.GetTime()
 	}
 	r.health.lacksDocument.Store(state.LacksDocument)
-	r.health.lacksKeys = state.LacksKeys
+	r.health.lacksKeys, r.health.hasPlannedLinks = state.LacksKeys, state.HasLinks
 	r.updateCordonLocked()
 }

@@ -97,6 +97,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 		State:               state,
 		Ready:               state == admin.StateReady,
 		Draining:            state == admin.StateDraining,
+		LacksTable:          r.getTableStateLocked() != admin.StateReady,
 		TableFull:           r.node.Table.IsFull(),
 		NoTransit:           r.initialSettings.NoTransit,
 		DiscoversPeers:      r.peerEntries.hasMembers(),

@@ -194,6 +194,8 @@ type State struct {
 	Keys     config.KeyMaterial
 	// LacksDocument and LacksKeys are set while the source, or a JWKS URL, has never been loaded.
 	LacksDocument, LacksKeys bool
+	// HasLinks is set if the document gives some relay a peer, so that this relay is not the whole fleet.
+	HasLinks bool
 }
 
 // BuildState extends the relay's own settings and keys by the last good content of each source.
@@ -207,7 +209,7 @@ func (s *Set) BuildState() State {
 			state.Keys.Policy.OnUnknownKey = s.refreshKeys
 		}
 	}
-	state.Settings = document.ExtendSettings(s.settings)
+	state.Settings, state.HasLinks = document.ExtendSettings(s.settings), document.HasLinks()
 	state.Keys.Policy.DeniedSubjects = state.Settings.DeniedClients
 	if s.keys.Credentials != nil {
 		state.Keys.Credentials = s.keys.Credentials.DenyPeers(state.Settings.DeniedPeers)
