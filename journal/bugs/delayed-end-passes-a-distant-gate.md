@@ -10,3 +10,4 @@
 - **Cost:** Four echoes or listings a second for such a session, for a few seconds around each gate.
 - **Still open:** A name whose origin knows no other publisher, when its lease has expired elsewhere (`TestDelayedEndPassesNoGateThatAnExpiredLeaseHasSet`; about 1 of 1,000 `general` schedules under the strict check).
   The same rule would cover it, but each start expedites its origin, so every publisher of a busy relay would be asked all the time. Clients without echoes that have over 256 names, and those whose answers are late, keep the single confirmation.
+- **A bug of the first version:** After a pause of its origin, a publication kept its unconfirmed mark for good, because each answer was followed by a newer request (2 of 3,000 `late-end` schedules; `TestRecordedSchedulesPass/late-end-862`). Any answer now removes the mark.

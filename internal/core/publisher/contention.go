@@ -77,7 +77,7 @@ func (p *Publication) applyConfirmation(request *Request) {
 	if isLate {
 		s.repeatsFrom = now + timing.Retention
 	}
-	if p.request == request || isLate || p.status == statusRenewed {
+	if p.request == request || isLate || p.status == statusRenewed || p.applied.isUnconfirmed { // Only this removes the mark of an unconfirmed publication.
 		p.clearGate()
 		return
 	}
