@@ -178,3 +178,19 @@ func TestLateAnswerIsPrecededByALogThatWasCompletedDuringTheWait(t *testing.T) {
 	p.advanceTime(RetryInterval)
 	require.Equal(t, makeReception(60, ResultComplete), v.getReception())
 }
+
+func TestViewerGetsNoLogWhoseEndAnOutageHasDelayedUntilAfterItsCall(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 1)
+	p.peerLink.isBlocked, p.peerLink.remote.isBlocked = true, true
+	p.publisher.End(EndCompleted, 0)
+	p.advanceTime(3 * time.Second)
+	later := p.addEdgeViewer(goViewerConfig)
+	p.advanceTime(3 * time.Second)
+	p.peerLink.remote.isBlocked = false
+	p.advanceTime(testStep)
+	p.peerLink.isBlocked = false
+	p.advanceTime(RetryInterval)
+	require.Equal(t, makeReception(0), later.getReception())
+	require.Equal(t, 2, p.publisher.logCount)
+}

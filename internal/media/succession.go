@@ -75,7 +75,8 @@ func (c *cursor) muteObjects() {
 	if c.canSkipRest() {
 		c.dropRanges(Unavailable{Ranges: c.pending.Intersect(c.replica.stored), IsSkipped: true})
 	}
-	hasStalled := c.state == cursorResolving || c.isSilent() || !c.canTakeRecord() && c.replica.node.now-c.replica.arrivalTime >= RetryInterval
+	// Only a backlog that is known and too slow gets no second turn.
+	hasStalled := c.state == cursorResolving || c.pending.IsUnbounded() || !c.canTakeRecord() && c.replica.node.now-c.replica.arrivalTime >= RetryInterval
 	c.isMuted, c.mayInterrupt = true, hasStalled && c.viewer.config.OutlastsAnnouncement
 	c.viewer.notifyReady()
 }

@@ -121,3 +121,16 @@ func TestPublicationWhosePublisherHasLeftNeedsNoFurtherAnswer(t *testing.T) {
 	p.advanceTime(2 * SettleTimeout)
 	require.Equal(t, makeReception(4, ResultComplete), p.viewer.getReception())
 }
+
+func TestLogThatIsMutedBeforeItsHeadIsKnownPassesItsRest(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.peerLink.isBlocked = true
+	successor := p.startSuccessor()
+	successor.writeObjects(1, 1)
+	p.publisher.writeGroups(110, 1)
+	p.peerLink.isBlocked = false
+	p.advanceTime(RetryInterval)
+	successor.completeAndExit(p.edge)
+	require.Equal(t, 1+2*110, p.viewer.countNewObjects())
+	require.Equal(t, []Result{ResultComplete, ResultComplete}, p.viewer.getReception().results)
+}
