@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
@@ -63,11 +65,11 @@ func (s *connectorSource) sendWithCredentials(request *http.Request) (*http.Resp
 	first := s.current.Load()
 	response, err := first.sendWithToken(request)
 	isRefused := errors.As(err, new(x509.UnknownAuthorityError)) || err == nil && response.StatusCode == http.StatusUnauthorized
-	if !isRefused || s.flags == (CredentialFlags{}) {
+	if !isRefused || !s.flags.canReload() {
 		return response, err
 	}
 	next, loadErr := s.flags.loadConnector()
-	if loadErr != nil { // A pipe has its content only once.
+	if loadErr != nil {
 		return response, err
 	}
 	if err == nil {
@@ -92,6 +94,14 @@ func (f CredentialFlags) AttachCredentials(ctx context.Context) (context.Context
 		return nil, err
 	}
 	return attachConnector(ctx, attached, f), nil
+}
+
+// canReload is false without files, and with a pipe, which has its content only once.
+func (f CredentialFlags) canReload() bool {
+	return f != CredentialFlags{} && !slices.ContainsFunc([]string{f.TokenFile, f.CA, f.Cert, f.Key}, func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && !info.Mode().IsRegular()
+	})
 }
 
 func (f CredentialFlags) loadConnector() (*connector, error) {

@@ -36,8 +36,8 @@ type Policy struct {
 	// DeniedSubjects are the names of client certificates, and the sub claims of tokens, that are refused. They are sorted.
 	DeniedSubjects []string
 	// IsDev grants everything to a client without credentials. Tokens are still
-	// verified if Keys is not empty; other credentials are ignored.
-	IsDev bool
+	// verified if Keys is not empty, or with HasKeySetting; other credentials are ignored.
+	IsDev, HasKeySetting bool
 }
 
 // Authenticator derives grants from credentials. Invalid credentials are refused,
@@ -110,7 +110,7 @@ func (a *Authenticator) CheckGrant(grant Grant) error {
 func (a *Authenticator) authenticateSource(source grantSource) (grant Grant, err error) {
 	policy := a.policy.Load()
 	switch {
-	case source.token != "" && (!policy.IsDev || len(policy.Keys) > 0):
+	case source.token != "" && (!policy.IsDev || policy.HasKeySetting || len(policy.Keys) > 0):
 		grant, source.key, err = policy.grantToken(source.root, source.token)
 	case len(source.chain) > 0 && !policy.IsDev:
 		grant, err = a.grantCertificate(source.chain)

@@ -143,3 +143,8 @@ func TestTokenForAnExactNameGrantsNothingUnderIt(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, err)
 }
+
+func TestDevelopmentRelayRefusesTokensAfterItsLastKeyIsRevoked(t *testing.T) {
+	_, err := NewAuthenticator(Policy{IsDev: true, HasKeySetting: true}, nil).AuthenticateURL("/", buildToken(`{"get":""}`))
+	require.ErrorIs(t, err, ErrUnauthenticated)
+}

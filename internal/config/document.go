@@ -30,12 +30,12 @@ const (
 
 // Document is the content of the setting source: the settings that a fleet shares. Its lists extend those of Settings.
 type Document struct {
-	// Version is required, so that an empty or foreign response does not lift every block.
-	Version       int      `toml:"version" json:"version"`
 	Peers         []string `toml:"peer" json:"peer"`
 	DeniedPeers   []string `toml:"deny-peer" json:"deny-peer"`
 	DeniedClients []string `toml:"deny-client" json:"deny-client"`
 	BlockedNames  []string `toml:"block" json:"block"`
+	// Version is required, so that an empty or foreign response does not lift every block. It is written after the lists, so that a cut loses it first.
+	Version int `toml:"version" json:"version"`
 	// Relays is keyed by a relay's name, or a pattern of path.Match.
 	Relays map[string]RelaySection `toml:"relay,omitempty" json:"relay"`
 }

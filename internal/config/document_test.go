@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -55,6 +56,17 @@ func TestKeysThatDifferOnlyInCaseAreRefused(t *testing.T) {
 	document, err := ParseDocument([]byte("Version = 1\nBlock = ['a']\n[relay.a]\n[relay.A]"), false)
 	require.NoError(t, err)
 	assert.Equal(t, []string{"a"}, document.BlockedNames)
+}
+
+func TestWrittenDocumentThatIsCutLiftsNoBlock(t *testing.T) {
+	document := Document{Version: DocumentVersion, DeniedClients: []string{"m"}, BlockedNames: []string{"a"}, Relays: map[string]RelaySection{"r": {}}}
+	content, err := toml.Marshal(document)
+	require.NoError(t, err)
+	for length := range len(content) + 1 {
+		if parsed, err := ParseDocument(content[:length], false); err == nil || length == len(content) {
+			require.Equal(t, []string{"m", "a"}, append(parsed.DeniedClients, parsed.BlockedNames...), length)
+		}
+	}
 }
 
 func TestDocumentWithTooManyPeersIsRefused(t *testing.T) {

@@ -67,7 +67,7 @@ func LoadKeyMaterial(settings Settings, current *identity.Credentials) (KeyMater
 	keys.Policy = auth.Policy{
 		TokenParties: auth.TokenParties{Audiences: settings.TokenAudiences, Issuers: settings.TokenIssuers},
 		AnonymousPut: settings.AnonymousPut, AnonymousGet: settings.AnonymousGet,
-		DeniedSubjects: mergeLists(settings.DeniedClients), IsDev: settings.Dev,
+		DeniedSubjects: mergeLists(settings.DeniedClients), IsDev: settings.Dev, HasKeySetting: len(settings.TokenKeys) > 0,
 	}
 	if keys.Policy.Keys, keys.KeySkipReasons, err = auth.LoadKeys(slices.DeleteFunc(slices.Clone(settings.TokenKeys), IsURL), auth.OperationVerify); err != nil {
 		return KeyMaterial{}, fmt.Errorf("token-key: %w", err)

@@ -1,11 +1,15 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -32,5 +36,24 @@ func TestBlockBelowAnAnnouncedNameStopsItsTracks(t *testing.T) {
 		assert.Equal(t, refusal, describeError(subscribeNested(blocking, "pirated").waitForEnd()))
 		moqtViewer.expectEnd(moqt.TypePublishDone, moqt.DoneUnauthorized)
 		sibling.waitForFrames("frame")
+	})
+}
+
+// The two ends stand for relays of 0.3 or of another implementation, which have no block.
+func TestBlockAtTheOnlyTransitRelayHidesTheName(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMixes["v2"].startRelays(t, "origin", "transit", "edge")
+		relays[1].setBlockedNames("blocked")
+		linkPath(t, relays...)
+		watcher := relays[2].observeAll()
+		relays[0].publishNames("frame", "blocked")
+		relays[0].publishNames("frame", "free")
+		watcher.waitForEvents("free", active)
+		time.Sleep(time.Second)
+		var violation error
+		if events := watcher.getEvents("blocked"); len(events) > 0 {
+			violation = fmt.Errorf("the blocked name has the events %v", events)
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -43,12 +44,13 @@ func (r *Relay) Reload(settings config.Settings) error {
 	if err != nil {
 		return err
 	}
+	var accessFile *os.File
 	sources, err := source.LoadSet(context.Background(), settings, keys, r.sources.Load())
-	if err != nil {
-		return err
+	if err == nil {
+		accessFile, err = logging.OpenAccessFile(settings.AccessLog)
 	}
-	accessFile, err := logging.OpenAccessFile(settings.AccessLog)
 	if err != nil {
+		r.applySources() // LoadSet has polled the present sources too.
 		return err
 	}
 	r.accessLog.ReplaceFile(accessFile)

@@ -44,6 +44,9 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 		delete(r.readyProcesses, name)
 	}
 	r.State.IsFinished = false
+	if err := r.SaveState(r.State); err != nil {
+		return err
+	}
 	if err := r.runDeployments(ctx, batch); err != nil {
 		return err
 	}
@@ -60,21 +63,18 @@ func (r *Rollout) runDeployments(ctx context.Context, batch []string) error {
 		name string
 		err  error
 	}
-	results, runs := make(chan result, len(batch)), map[string]func() error{}
+	results := make(chan result, len(batch))
 	for _, name := range batch {
 		relay := r.State.Records[name]
-		processID, run, err := r.Operator.StartDeployment(name, cmp.Or(r.getExpectedBuild(relay).Protocol, relay.Process.Protocol))
+		processID, waitForExit, err := r.Operator.StartDeployment(name, cmp.Or(r.getExpectedBuild(relay).Protocol, relay.Process.Protocol))
 		if relay.DeployProcessID = processID; err != nil {
 			results <- result{name, err}
 		} else {
-			runs[name] = run
+			go func() { results <- result{name, waitForExit()} }()
 		}
 	}
 	if err := r.SaveState(r.State); err != nil {
 		return err
-	}
-	for name, run := range runs {
-		go func() { results <- result{name, run()} }()
 	}
 	for running, interruption := slices.Clone(batch), ctx.Done(); len(running) > 0; {
 		r.display.showActivity("deploying " + abbreviateList(running))

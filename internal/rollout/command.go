@@ -34,11 +34,26 @@ type Commands struct {
 }
 
 // StartDeployment implements Operator.
-func (c Commands) StartDeployment(name, protocol string) (processID int, run func() error, err error) {
+func (c Commands) StartDeployment(name, protocol string) (processID int, waitForExit func() error, err error) {
 	if err := identity.ValidateName(name); err != nil { // It is from an unauthenticated admin server.
 		return 0, nil, err
 	}
 	return c.startProgram(name, slices.Concat(c.DeployCommand, []string{name}), protocolVariable+"="+protocol)
+}
+
+// FindDeployment implements Operator.
+func (c Commands) FindDeployment(name string, processID int) string {
+	if processID != 0 {
+		if isProcessRunning(processID) {
+			return fmt.Sprintf("process group %d", processID)
+		}
+	} else if log, err := os.Open(c.getLogPath(name)); err == nil {
+		defer log.Close()
+		if lockLog(log) != nil {
+			return "the processes that have " + log.Name() + " open"
+		}
+	}
+	return ""
 }
 
 // CheckHealth implements Operator.
@@ -46,16 +61,20 @@ func (c Commands) CheckHealth(names []string) error {
 	if c.HealthProgram == "" {
 		return nil
 	}
-	_, run, err := c.startProgram(healthLogName, slices.Concat([]string{c.HealthProgram}, names))
+	_, waitForExit, err := c.startProgram(healthLogName, slices.Concat([]string{c.HealthProgram}, names))
 	if err != nil {
 		return err
 	}
-	return run()
+	return waitForExit()
 }
 
-// startProgram starts a process, in which the program begins at the call of run.
-func (c Commands) startProgram(logName string, arguments []string, variables ...string) (processID int, run func() error, err error) {
-	log, err := os.Create(filepath.Join(string(c.Directory), logName+".log"))
+func (c Commands) getLogPath(logName string) string {
+	return filepath.Join(string(c.Directory), logName+".log")
+}
+
+func (c Commands) startProgram(logName string, arguments []string, variables ...string) (processID int, waitForExit func() error, err error) {
+	_ = os.Remove(c.getLogPath(logName)) // A process that an earlier command has left running can hold its lock.
+	log, err := os.Create(c.getLogPath(logName))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -63,9 +82,7 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), variables...)
 	isolateProcessGroup(command)
-	holdProgram(command)
-	input, err := command.StdinPipe()
-	if err == nil {
+	if err = lockLog(log); err == nil {
 		err = command.Start()
 	}
 	if err != nil {
@@ -76,8 +93,6 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 	return command.Process.Pid, func() error {
 		defer cancel()
 		defer log.Close()
-		_, _ = io.WriteString(input, "\n") // Wait reports a process that has ended.
-		_ = input.Close()
 		err := command.Wait()
 		if err == nil {
 			return nil

@@ -54,17 +54,14 @@ func TestDamagedStateIsReportedWithItsPath(t *testing.T) {
 	}
 }
 
-func TestDeployCommandBeginsOnlyAfterItsProcessIDIsKnown(t *testing.T) {
+func TestRunningDeployCommandIsFoundWithAndWithoutItsProcessID(t *testing.T) {
 	directory := t.TempDir()
-	commands := Commands{Directory: Directory(directory), DeployCommand: []string{"sh", "-c", `test -e "$0" && echo $$`, directory + "/saved"}, Timeout: time.Minute}
-	processID, run, err := commands.StartDeployment("a", "v2")
+	commands := Commands{Directory: Directory(directory), DeployCommand: []string{"sh", "-c", `until [ -e "$0" ]; do sleep 0.02; done`, directory + "/end"}, Timeout: time.Minute}
+	processID, waitForExit, err := commands.StartDeployment("a", "v2")
 	require.NoError(t, err)
-	time.Sleep(100 * time.Millisecond) // A command that did not wait would fail meanwhile.
-	require.True(t, commands.IsProcessRunning(processID))
-	require.NoError(t, os.WriteFile(directory+"/saved", nil, 0o600))
-	require.NoError(t, run())
-	output, err := os.ReadFile(directory + "/a.log")
-	require.NoError(t, err)
-	require.Equal(t, fmt.Sprintln(processID), string(output))
-	require.False(t, commands.IsProcessRunning(processID))
+	require.Contains(t, commands.FindDeployment("a", processID), fmt.Sprint(processID))
+	require.Contains(t, commands.FindDeployment("a", 0), "a.log")
+	require.NoError(t, os.WriteFile(directory+"/end", nil, 0o600))
+	require.NoError(t, waitForExit())
+	require.Empty(t, commands.FindDeployment("a", processID)+commands.FindDeployment("a", 0)+commands.FindDeployment("b", 0))
 }

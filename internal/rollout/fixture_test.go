@@ -165,12 +165,12 @@ func (m *modelFleet) StartDeployment(name, protocol string) (int, func() error, 
 	relay := m.relays[name]
 	require.Zero(m.t, relay.deployTime, "two deploy commands run for %s", name)
 	isFailure := relay.defect == "command fails" || relay.defect == "command restores"
-	return 1 + slices.Index(slices.Sorted(maps.Keys(m.relays)), name), func() error {
-		if relay.defect == "command restores" {
-			relay.deployTime, relay.nextBuild = time.Now(), Build{relay.build.Version, protocol}
-		} else if !isFailure && relay.defect != "does not restart" {
-			relay.deployTime, relay.nextBuild = time.Now(), Build{m.deployVersion, protocol}
-		}
+	if relay.defect == "command restores" {
+		relay.deployTime, relay.nextBuild = time.Now(), Build{relay.build.Version, protocol}
+	} else if !isFailure && relay.defect != "does not restart" {
+		relay.deployTime, relay.nextBuild = time.Now(), Build{m.deployVersion, protocol}
+	}
+	return 1, func() error {
 		if time.Sleep(startDelay); isFailure {
 			return errors.New("exit status 1")
 		}
@@ -178,9 +178,11 @@ func (m *modelFleet) StartDeployment(name, protocol string) (int, func() error, 
 	}, nil
 }
 
-func (m *modelFleet) IsProcessRunning(processID int) bool {
-	relay := m.relays[slices.Sorted(maps.Keys(m.relays))[processID-1]]
-	return relay.defect == "command hangs" || !relay.deployTime.IsZero() && time.Since(relay.deployTime) < startDelay
+func (m *modelFleet) FindDeployment(name string, _ int) string {
+	if relay := m.relays[name]; relay.defect == "command hangs" || !relay.deployTime.IsZero() && time.Since(relay.deployTime) < startDelay {
+		return "process 1"
+	}
+	return ""
 }
 
 func (m *modelFleet) CheckHealth(names []string) error { return m.handleBatch(names) }

@@ -107,3 +107,19 @@ func TestRollbackRestoresASuccessorThatHasCrashed(t *testing.T) {
 		require.Empty(t, m.listNames("new"))
 	})
 }
+
+func TestUpgradeAfterAnIncompleteOneIsRolledBackByItself(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e00.00"].isDead = true
+		require.ErrorIs(t, m.newRollout("new").ReplaceRelays(t.Context()), ErrIncomplete)
+		trial := m.newRollout("next")
+		trial.Options.OnlyPatterns = []string{"g00", "g01"}
+		require.NoError(t, trial.ReplaceRelays(t.Context()))
+		for _, address := range []string{"g00", "g01"} {
+			rollback := m.newRollout("new")
+			rollback.Options.IsRollback, rollback.Options.OnlyAddresses = true, []string{address}
+			require.NoError(t, rollback.ReplaceRelays(t.Context()))
+			require.Equal(t, [][]string{{address}}, m.batches)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -144,6 +145,24 @@ func isLinkConfigured(successor, neighbor fleet.Relay, previous *observation) bo
 func (s snapshot) isOutOfMesh(name string, earlier *observation) bool {
 	hasWitness := slices.ContainsFunc(earlier.NeighborNames, func(name string) bool { return s.relays[name].Status != nil })
 	return len(s.connectivity.ListNeighbors(name)) == 0 && (hasWitness || len(earlier.NeighborNames) == 0)
+}
+
+// listUnqueriedPeers returns the peer addresses for which no relay knows a name, and on whose host no admin address was tried.
+func (s snapshot) listUnqueriedPeers() (addresses []string) {
+	isKnown := map[string]bool{} // By peer address, and by host of an admin address.
+	for _, answer := range s.answers {
+		host, _, _ := net.SplitHostPort(answer.Address)
+		isKnown[host] = true
+		for _, peer := range answer.Peers {
+			isKnown[peer.Address] = isKnown[peer.Address] || peer.Name != ""
+		}
+	}
+	for _, address := range s.silentNames {
+		if host, _, err := net.SplitHostPort(address); err == nil && !isKnown[address] && !isKnown[host] {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // hasClosedPort reports whether the host of an admin address has answered that nothing listens there.

@@ -19,14 +19,11 @@ func isolateProcessGroup(command *exec.Cmd) {
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 }
 
-// holdProgram makes the process of command wait for a line of input before it becomes the program. It exits if this process does first.
-func holdProgram(command *exec.Cmd) {
-	const script = `read -r _ && exec "$@" </dev/null`
-	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", script, "sh", command.Path}, command.Args[1:]...)
-}
+// lockLog takes a lock that lasts while any process has this opening of log, as the program that inherits it does.
+func lockLog(log *os.File) error { return unix.Flock(int(log.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
-// IsProcessRunning implements Operator. A process that leads no session has only inherited the ID, and a zombie has exited.
-func (Commands) IsProcessRunning(processID int) bool {
+// isProcessRunning is false for a process that leads no session, which has only inherited the ID, and for a zombie.
+func isProcessRunning(processID int) bool {
 	sessionID, err := unix.Getsid(processID)
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
 	return err == nil && sessionID == processID && !bytes.Contains(status, []byte("\nState:\tZ"))

@@ -9,10 +9,9 @@ import (
 
 func isolateProcessGroup(*exec.Cmd) {}
 
-func holdProgram(*exec.Cmd) {}
+func lockLog(*os.File) error { return nil }
 
-// IsProcessRunning implements Operator.
-func (Commands) IsProcessRunning(processID int) bool {
+func isProcessRunning(processID int) bool {
 	process, err := os.FindProcess(processID)
 	return err == nil && process.Release() == nil
 }

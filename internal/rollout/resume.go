@@ -37,10 +37,14 @@ func (r *Rollout) resumeState(ctx context.Context) error {
 func (r *Rollout) waitForEarlierCommands(ctx context.Context) error {
 	for _, name := range r.State.listNames(phaseDeploying) {
 		relay := r.State.Records[name]
-		for relay.DeployProcessID != 0 && r.Operator.IsProcessRunning(relay.DeployProcessID) {
-			description := fmt.Sprintf("the earlier deploy command of %s, process %d", name, relay.DeployProcessID)
+		for !relay.HasCommandSucceeded {
+			processes := r.Operator.FindDeployment(name, relay.DeployProcessID)
+			if processes == "" {
+				break
+			}
+			description := fmt.Sprintf("the earlier deploy command of %s, %s", name, processes)
 			if time.Since(relay.DeployTime) >= r.Options.DeployTimeout {
-				return fmt.Errorf("%s, has exceeded --deploy-timeout of %v: end it with `kill -- -%d`, and resume", description, r.Options.DeployTimeout, relay.DeployProcessID)
+				return fmt.Errorf("%s, has exceeded --deploy-timeout of %v: end it, and resume", description, r.Options.DeployTimeout)
 			}
 			if r.display.showActivity("waiting: " + description); !wait.Sleep(ctx, pollInterval) {
 				return ctx.Err()

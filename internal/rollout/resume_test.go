@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 )
 
 func TestInterruptedRunKeepsTheResultOfItsCommand(t *testing.T) {
@@ -107,4 +110,34 @@ func TestStateOfAnEarlierReleaseOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, string(expected), string(actual))
 	require.True(t, state.adoptGoal(Goal{Command: []string{"./deploy", "./relaymesh-new"}}))
+}
+
+// changedFleet passes each crawl of a model through changeAnswers.
+type changedFleet struct {
+	*modelFleet
+	changeAnswers func([]fleet.Relay) []fleet.Relay
+}
+
+func (f changedFleet) CrawlRelays(ctx context.Context) []fleet.Relay {
+	return f.changeAnswers(f.modelFleet.CrawlRelays(ctx))
+}
+
+func TestRelayWithoutANameOfItsOwnPreventsSuccess(t *testing.T) {
+	for expected, changeAnswers := range map[string]func([]fleet.Relay) []fleet.Relay{
+		"not replaced: dead.test:4444": func(relays []fleet.Relay) []fleet.Relay {
+			relays[0].Peers = append(relays[0].Peers, admin.Peer{Address: "dead.test:4444", State: admin.PeerConnecting})
+			return relays
+		},
+		"both report the name g00": func(relays []fleet.Relay) []fleet.Relay {
+			return append(relays, fleet.Relay{Address: "copy", Status: &admin.Status{Name: "g00"}})
+		},
+	} {
+		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+			upgrade := m.newRollout("new")
+			upgrade.Fleet = changedFleet{m, changeAnswers}
+			err := upgrade.ReplaceRelays(t.Context())
+			require.Error(t, err)
+			require.Contains(t, m.output.String()+err.Error(), expected)
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
@@ -26,10 +27,10 @@ type Fleet interface {
 
 // Operator runs the operator's programs, as Commands does.
 type Operator interface {
-	// StartDeployment prepares to replace the relay name with a process that offers protocol. Nothing happens before
-	// the call of run, which returns the command's result, so processID can be saved first.
-	StartDeployment(name, protocol string) (processID int, run func() error, err error)
-	IsProcessRunning(processID int) bool
+	// StartDeployment begins to replace the relay name with a process that offers protocol.
+	StartDeployment(name, protocol string) (processID int, waitForExit func() error, err error)
+	// FindDeployment describes what still runs of an earlier run's command for name, or returns "". processID is 0 if that run was killed before it saved it.
+	FindDeployment(name string, processID int) string
 	// CheckHealth judges the fleet after the replacement of names.
 	CheckHealth(names []string) error
 }
@@ -83,6 +84,15 @@ func (r *Rollout) discoverFleet(ctx context.Context) error {
 		return fmt.Errorf("no relay answers at the seed %s: %s", relays[0].Address, relays[0].Error)
 	}
 	r.display.printLine("found %s", r.mesh.describeFleet())
+	for _, relay := range r.mesh.answers {
+		if relay.Status == nil || !r.isSelected(relay.Status.Name) {
+			continue
+		}
+		if other := r.mesh.relays[relay.Status.Name]; relay.IsOtherProcess(other) {
+			return fmt.Errorf("%s and %s both report the name %s, which a deploy command cannot tell apart: stop one, or add --skip",
+				admin.RedactAddress(relay.Address), admin.RedactAddress(other.Address), relay.Status.Name)
+		}
+	}
 	return r.checkPatterns()
 }
 
@@ -101,7 +111,8 @@ func (r *Rollout) refreshSnapshot(ctx context.Context) []fleet.Relay {
 	r.mesh = newSnapshot(relays, startTime, time.Now())
 	r.recordNames()
 	for name, relay := range r.mesh.relays {
-		if r.hasAnswered[name] = true; isReady(relay) && r.State.Records[name] == nil && r.readyProcesses[name] == nil {
+		isAwaitingUpgrade := r.State.Records[name] == nil || r.State.Records[name].Phase == phasePending && !r.Options.IsRollback
+		if r.hasAnswered[name] = true; isReady(relay) && isAwaitingUpgrade && r.readyProcesses[name] == nil {
 			r.readyProcesses[name] = r.mesh.observeRelay(name)
 		}
 	}
@@ -142,12 +153,12 @@ func (r *Rollout) ReplaceRelays(ctx context.Context) error {
 	}
 	remaining := r.classifyRemaining()
 	r.printSummary(remaining)
-	if err == nil && len(remaining.obstacles)+len(r.findUnconfirmed()) > 0 {
+	hasLaterStage := len(r.Options.OnlyPatterns) > 0 && slices.ContainsFunc(r.listKnownNames(), func(name string) bool {
+		return !matchesAny(r.Options.SkipPatterns, name) && !r.isSelected(name) && isReady(r.mesh.relays[name]) && r.needsReplacement(name)
+	})
+	if r.State.IsFinished = err == nil && !hasLaterStage; err == nil && len(remaining.obstacles)+len(r.findUnconfirmed()) > 0 {
 		err = ErrIncomplete
 	}
-	r.State.IsFinished = err == nil && !slices.ContainsFunc(r.listKnownNames(), func(name string) bool {
-		return !matchesAny(r.Options.SkipPatterns, name) && r.needsReplacement(name)
-	})
 	return errors.Join(err, r.SaveState(r.State))
 }
 

@@ -50,7 +50,7 @@ func (r *Rollout) recordNames() {
 	}
 }
 
-// listKnownNames has the admin address of a silent relay whose name nobody has reported.
+// listKnownNames has the address of a silent relay whose name nobody has reported.
 func (r *Rollout) listKnownNames() []string {
 	names := slices.Concat(slices.Collect(maps.Values(r.State.NamesByAddress)), slices.Collect(maps.Keys(r.hasAnswered)), slices.Collect(maps.Keys(r.State.Records)))
 	for _, answer := range r.mesh.answers {
@@ -58,16 +58,18 @@ func (r *Rollout) listKnownNames() []string {
 			names = append(names, admin.RedactAddress(answer.Address))
 		}
 	}
+	names = append(names, r.mesh.listUnqueriedPeers()...)
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
 func (r *Rollout) isSelected(name string) bool {
 	isAddress := func(address string) bool {
-		return cmp.Or(r.State.NamesByAddress[address], admin.RedactAddress(address)) == name
+		relay := r.State.Records[name]
+		return cmp.Or(r.State.NamesByAddress[address], admin.RedactAddress(address)) == name || relay != nil && relay.Process != nil && relay.Process.Address == address
 	}
 	return !matchesAny(r.Options.SkipPatterns, name) && (len(r.Options.OnlyPatterns) == 0 || matchesAny(r.Options.OnlyPatterns, name)) &&
-		(len(r.Options.OnlyAddresses) == 0 || slices.ContainsFunc(r.Options.OnlyAddresses, isAddress) || r.State.IsLimitedToRecords)
+		(len(r.Options.OnlyAddresses) == 0 || slices.ContainsFunc(r.Options.OnlyAddresses, isAddress))
 }
 
 // listRemaining returns the selected relays that do not run the expected build yet.

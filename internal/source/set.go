@@ -20,6 +20,8 @@ import (
 const (
 	requestTimeout = 10 * time.Second
 	maxRedirects   = 5
+	// refreshTimeout is how long a reload, which may revoke something, waits for the sources that it has already.
+	refreshTimeout = time.Second
 	// keyInterval is how often a JWKS URL is polled. A token with an unknown key causes a poll at most every minKeyInterval.
 	keyInterval    = 5 * time.Minute
 	minKeyInterval = 10 * time.Second
@@ -32,17 +34,19 @@ const (
 
 // Set has the sources of one version of a relay's settings. It is safe for concurrent use.
 type Set struct {
-	settings   config.Settings
-	keys       config.KeyMaterial
-	sources    []*source
+	settings config.Settings
+	keys     config.KeyMaterial
+	sources  []*source
+	// inherited are those that an earlier Set has polled.
+	inherited  []*source
 	client     *http.Client
 	keyLimiter *rate.Limiter
 	// reconnection closes the connections of client.
 	reconnection rate.Sometimes
 }
 
-// LoadSet polls the sources of settings once. One that previous, which may be nil, has too keeps its content at a failure, which is
-// no error, and is not waited for if it is already failing. The Set is valid even with an error.
+// LoadSet polls the sources of settings once. One that previous, which may be nil, has too keeps its content after a
+// failure or refreshTimeout, which is no error. The Set is valid even with an error.
 // A poll that ctx ends is no error: FollowSources repeats it.
 func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMaterial, previous *Set) (*Set, error) {
 	s := &Set{settings: settings, keys: keys, client: newClient(keys), keyLimiter: rate.NewLimiter(rate.Every(minKeyInterval), 1)}
@@ -51,10 +55,8 @@ func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMater
 	errs := make([]error, 1+len(settings.TokenKeys))
 	addSource := func(setting, location string) {
 		if found := previous.findSource(setting, location); found != nil {
-			s.sources = append(s.sources, found)
-			if status, _ := found.getState(); status.Error == "" {
-				polls.Go(func() { s.pollSource(ctx, found) })
-			}
+			s.sources, s.inherited = append(s.sources, found), append(s.inherited, found)
+			polls.Go(func() { s.refreshSource(ctx, found) })
 			return
 		}
 		added, index := newSource(setting, location, settings.Dev), len(s.sources)
@@ -108,11 +110,13 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 	for _, followed := range s.sources {
 		go func() {
 			status, loaded := followed.getState()
-			if logPoll(logger, Status{}, status, loaded); status.Digest == "" || status.Error != "" {
+			if slices.Contains(s.inherited, followed) || status.Digest == "" && status.Error == "" {
 				followed.requestPoll()
+			} else {
+				logPoll(logger, Status{}, status, loaded)
 			}
 			for s.waitForPoll(ctx, followed, status) {
-				previous := status // A reload that has failed may have polled since, without applying the content.
+				previous := status
 				if status = s.pollSource(ctx, followed); status.Digest != previous.Digest {
 					onChange()
 				}
@@ -126,6 +130,16 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 func (s *Set) pollSource(ctx context.Context, polled *source) Status {
 	s.reconnection.Do(s.client.CloseIdleConnections)
 	return polled.pollContent(ctx, s.client)
+}
+
+// refreshSource returns within refreshTimeout, also if another poll holds the source. Nothing changes after that.
+func (s *Set) refreshSource(ctx context.Context, refreshed *source) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	go func() {
+		defer cancel()
+		s.pollSource(ctx, refreshed)
+	}()
+	<-ctx.Done()
 }
 
 func (s *Set) waitForPoll(ctx context.Context, followed *source, status Status) bool {

@@ -60,8 +60,8 @@ type source struct {
 	location string
 	isDev    bool
 	wakeUp   chan struct{}
-	// pollMutex keeps a slow response from replacing a later one.
-	pollMutex sync.Mutex
+	// pollTurn has an element during a poll, which keeps a slow response from replacing a later one.
+	pollTurn chan struct{}
 
 	mutex   sync.Mutex // Guards the fields below.
 	status  Status
@@ -73,7 +73,7 @@ func newSource(setting, location string, isDev bool) *source {
 	if parsed, err := url.Parse(location); err == nil && config.IsURL(location) {
 		status.Location = (&url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}).String()
 	}
-	return &source{location: location, isDev: isDev, wakeUp: make(chan struct{}, 1), status: status}
+	return &source{location: location, isDev: isDev, wakeUp: make(chan struct{}, 1), pollTurn: make(chan struct{}, 1), status: status}
 }
 
 func (s *source) getState() (Status, content) {
@@ -84,8 +84,8 @@ func (s *source) getState() (Status, content) {
 
 // pollContent returns the status after the poll. One that ctx has cancelled changes nothing.
 func (s *source) pollContent(ctx context.Context, client *http.Client) Status {
-	s.pollMutex.Lock()
-	defer s.pollMutex.Unlock()
+	s.pollTurn <- struct{}{}
+	defer func() { <-s.pollTurn }()
 	previous, loaded := s.getState()
 	data, entityTag, err := s.readContent(ctx, client, loaded.entityTag)
 	digest := previous.Digest
@@ -150,10 +150,15 @@ func (s *source) readContent(ctx context.Context, client *http.Client, entityTag
 		return nil, "", fmt.Errorf("HTTP %d, expected 200", response.StatusCode)
 	}
 	// Unlike JSON, TOML has no end marker: its first lines are a valid document without the later blocks.
-	if data, err = readBounded(response.Body); err == nil && endsOnlyByClose(response) && !json.Valid(data) {
+	if data, err = readBounded(response.Body); err == nil && endsOnlyByClose(response) && !isWholeJSON(data) {
 		err = errors.New("the response may be truncated, since only the connection's close ends it: expected Content-Length or chunked encoding")
 	}
 	return data, response.Header.Get("ETag"), err
+}
+
+func isWholeJSON(data []byte) bool {
+	text, err := textfile.DecodeText(data)
+	return err == nil && json.Valid(text)
 }
 
 // endsOnlyByClose reports whether a lost connection looks like the end of the body (RFC 9112, 6.3).

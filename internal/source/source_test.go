@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -33,7 +34,7 @@ func (s *Set) pollFirstSource(t *testing.T) Status {
 
 func TestTruncatedResponseLiftsNoBlock(t *testing.T) {
 	var response atomic.Value
-	response.Store("\r\n" + `{"version": 1, "block": ["a"]}`)
+	response.Store("\r\n\ufeff" + `{"version": 1, "block": ["a"]}`)
 	sources, err := LoadSet(t.Context(), config.Settings{Source: startRawServer(t, &response)}, config.KeyMaterial{}, nil)
 	require.NoError(t, err)
 	for truncated, expectedError := range map[string]string{
@@ -95,4 +96,17 @@ func TestReloadReadsAKnownSourceBeforeItApplies(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, []string{"a"}, sources.BuildState().Settings.BlockedNames)
 	}
+}
+
+func TestReloadDoesNotWaitForAStalledSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		settings := config.Settings{Source: "absent.toml"}
+		sources, _ := LoadSet(t.Context(), settings, config.KeyMaterial{}, nil)
+		sources.sources[0].pollTurn <- struct{}{} // As a poll that stalls does.
+		startTime := time.Now()
+		_, err := LoadSet(t.Context(), settings, config.KeyMaterial{}, sources)
+		require.NoError(t, err)
+		assert.Equal(t, time.Second, time.Since(startTime))
+		<-sources.sources[0].pollTurn
+	})
 }

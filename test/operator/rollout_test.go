@@ -75,7 +75,6 @@ func TestRolloutFromOneSeedResumesAfterAKillAndRollsBack(t *testing.T) {
 	killed := exec.CommandContext(t.Context(), binaryPath, formatArguments("--protocol", "v2")...)
 	require.NoError(t, killed.Start())
 	require.Eventually(t, func() bool { return readWords("b.calls") == "v1 v2" }, waitTimeout, pollInterval)
-	assert.Contains(t, readWords("relaymesh-rollout/state.json"), "deploy_process_id")
 	assert.Contains(t, runCommand(t, 1, formatArguments("--protocol", "v2")...), "another rollout is running")
 	require.NoError(t, killed.Process.Kill())
 	require.Error(t, killed.Wait())

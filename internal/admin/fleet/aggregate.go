@@ -43,7 +43,7 @@ func collectResponses[Response any](ctx context.Context, aggregator Aggregator, 
 	}
 	isDuplicate := func(index int) bool {
 		relay := aggregator.Relays[index]
-		return relay.Status != nil && firstIndexes[relay.Status.Name] != index && !relay.isOtherProcess(aggregator.Relays[firstIndexes[relay.Status.Name]])
+		return relay.Status != nil && firstIndexes[relay.Status.Name] != index && !relay.IsOtherProcess(aggregator.Relays[firstIndexes[relay.Status.Name]])
 	}
 	runConcurrently(len(aggregator.Relays), func(index int) {
 		if errs[index] == nil && !isDuplicate(index) {

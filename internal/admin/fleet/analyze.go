@@ -153,7 +153,7 @@ func collectWarnings(relays []Relay, stoppedNames []string) []string {
 			continue
 		}
 		name := relay.Status.Name
-		if other := relaysByName[name]; relay.isOtherProcess(other) {
+		if other := relaysByName[name]; relay.IsOtherProcess(other) {
 			warnings = append(warnings, fmt.Sprintf("%s and %s both report the name %s", relay.Address, other.Address, name))
 		}
 		if relay.Status.GetState() != admin.StateReady && !slices.Contains(stoppedNames, name) {

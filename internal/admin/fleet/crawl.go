@@ -83,7 +83,7 @@ func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 				if answers[peerNames[relay.Address]].Status == nil {
 					relays = append(relays, relay)
 				}
-			} else if first, hasAnswered := answers[relay.Status.Name]; !hasAnswered || relay.isOtherProcess(first) { // Two peers may know one relay by different addresses.
+			} else if first, hasAnswered := answers[relay.Status.Name]; !hasAnswered || relay.IsOtherProcess(first) { // Two peers may know one relay by different addresses.
 				answers[relay.Status.Name] = relay
 				relays, c.addresses = append(relays, relay), append(c.addresses, relay.Address)
 			}
@@ -94,7 +94,28 @@ func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 			relays[index].PeerName = peerNames[relay.Address]
 		}
 	}
+	assignNamesByHost(relays, answers)
 	return relays
+}
+
+// assignNamesByHost sets the PeerName of a silent address that the template does not explain, if its host has one such address and one silent peer.
+func assignNamesByHost(relays []Relay, answers map[string]Relay) {
+	indexesByHost, namesByHost := map[string][]int{}, map[string][]string{}
+	for index, relay := range relays {
+		if host, _, err := net.SplitHostPort(relay.Address); err == nil && relay.Status == nil && relay.PeerName == "" {
+			indexesByHost[host] = append(indexesByHost[host], index)
+		}
+		for _, peer := range relay.Peers {
+			if host, _, _ := net.SplitHostPort(peer.Address); peer.Name != "" && !peer.External && answers[peer.Name].Status == nil && !slices.Contains(namesByHost[host], peer.Name) {
+				namesByHost[host] = append(namesByHost[host], peer.Name)
+			}
+		}
+	}
+	for host, indexes := range indexesByHost {
+		if len(indexes) == 1 && len(namesByHost[host]) == 1 {
+			relays[indexes[0]].PeerName = namesByHost[host][0]
+		}
+	}
 }
 
 // TrackRelays is CrawlRelays for a process that outlives the fleet's members. It then forgets each address,

@@ -62,6 +62,14 @@ func TestTrackingForgetsARelayThatHasLeft(t *testing.T) {
 	require.Equal(t, []string{proxy.URL + "/seed", proxy.URL + "/c"}, crawler.addresses)
 }
 
+func TestOnlySilentAddressOfAHostBelongsToItsOnlySilentPeer(t *testing.T) {
+	running := (&admintest.Source{Status: admin.Status{Name: "a"}, Peers: []admin.Peer{{Name: "dead", Address: "127.0.0.1:4444"}}}).StartServer(t)
+	failing := (&admintest.Source{Err: errors.New("stalled")}).StartServer(t)
+	crawler, err := NewCrawler([]string{running, failing}, "", time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, "dead", crawler.CrawlRelays(t.Context())[1].PeerName)
+}
+
 func TestAdminAddressOfAPeer(t *testing.T) {
 	for _, testCase := range []struct{ seed, template, name, address, expected string }{
 		{"seed.example:9000", "", "b", "192.0.2.1:51234", "192.0.2.1:9000"},

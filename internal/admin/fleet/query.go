@@ -48,8 +48,8 @@ func (r Relay) hasSessionWith(name string) bool {
 	return slices.ContainsFunc(r.Peers, func(peer admin.Peer) bool { return peer.Name == name && peer.HasSession() })
 }
 
-// isOtherProcess reports whether two answers with one name are of two processes. One process has one start time, and a peer has one link for each name.
-func (r Relay) isOtherProcess(other Relay) bool {
+// IsOtherProcess reports whether two answers with one name are of two processes. One process has one start time, and a peer has one link for each name.
+func (r Relay) IsOtherProcess(other Relay) bool {
 	if (r.Status.Uptime - other.Status.Uptime).Abs() > max(r.endTime.Sub(other.startTime), other.endTime.Sub(r.startTime)) {
 		return true
 	}

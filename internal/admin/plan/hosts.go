@@ -36,15 +36,27 @@ type row struct {
 
 // ParseHosts reads lines of the form "[NAME=]HOST[:PORT] REGION [gateway]", or CSV with a header. path is for errors.
 func ParseHosts(path, content string) ([]Host, error) {
-	rows, columns, err := readTable(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(content))
-	if err != nil {
+	content = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(content)
+	rows, headerIndex, err := readTable(content)
+	// A table with the columns of a plain line may have its comments and spaces too.
+	if headerIndex < 0 || headerIndex == 0 && strings.EqualFold(rows[0].cells[1], "region") {
+		if hosts, err := collectHosts(path, splitLines(content), parseLine); err == nil || headerIndex < 0 {
+			return hosts, err
+		}
+	}
+	columns, headerErr := parseHeader(rows[headerIndex])
+	if err = cmp.Or(headerErr, checkTitles(rows[:headerIndex]), err); err != nil {
 		return nil, fmt.Errorf("%s:%w", path, err)
 	}
+	return collectHosts(path, rows[headerIndex+1:], columns.parseRecord)
+}
+
+func collectHosts(path string, rows []row, parseHost func(cells []string) (Host, error)) ([]Host, error) {
 	var hosts []Host
 	lineNumbers := map[string]int{} // By name and by address.
 	regions := map[string]string{}  // By regionKey.
 	for _, current := range rows {
-		host, err := columns.parseHost(current.cells)
+		host, err := parseHost(current.cells)
 		if earlier := cmp.Or(lineNumbers[host.Name], lineNumbers[host.Address]); err == nil && earlier != 0 {
 			err = fmt.Errorf("line %d has the name %q or the address %q too", earlier, host.Name, host.Address)
 		}
@@ -64,20 +76,19 @@ func ParseHosts(path, content string) ([]Host, error) {
 	return hosts, nil
 }
 
-// readTable returns the rows of hosts, and nil columns unless a header names them. An error begins with its line number.
-func readTable(content string) ([]row, columnIndices, error) {
+// readTable returns the records of CSV and the index of its header, or -1. An error begins with its line number.
+func readTable(content string) (rows []row, headerIndex int, err error) {
 	for _, separator := range ",;\t" {
-		rows, err := readCSV(content, separator)
-		index := slices.IndexFunc(rows, isHeader)
-		if index < 0 {
-			continue
-		}
-		columns, headerErr := parseHeader(rows[index])
-		if err = cmp.Or(headerErr, checkTitles(rows[:index]), err); err != nil || columns != nil {
-			return rows[index+1:], columns, err
+		rows, err = readCSV(content, separator)
+		if headerIndex = slices.IndexFunc(rows, isHeader); headerIndex >= 0 {
+			break
 		}
 	}
-	var rows []row
+	return rows, headerIndex, err
+}
+
+// splitLines omits empty lines, comments and a header.
+func splitLines(content string) (rows []row) {
 	for index, line := range strings.Split(content, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		current := row{index + 1, strings.Fields(strings.NewReplacer(",", " ", ";", " ", `"`, " ").Replace(line))}
@@ -85,7 +96,7 @@ func readTable(content string) ([]row, columnIndices, error) {
 			rows = append(rows, current)
 		}
 	}
-	return rows, nil, nil
+	return rows
 }
 
 // readCSV omits empty rows and comments. It returns the rows before an error too.
@@ -98,6 +109,9 @@ func readCSV(content string, separator rune) (rows []row, err error) {
 			return rows, nil
 		} else if parseError, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
 			return rows, fmt.Errorf("%d: %w", parseError.StartLine, err)
+		}
+		if strings.HasPrefix(strings.TrimSpace(cells[0]), "#") {
+			continue
 		}
 		for index, cell := range cells {
 			cell, _, _ = strings.Cut(cell, "#")
@@ -132,7 +146,6 @@ var columnMeanings = map[string]string{
 	"port": "port", "region": "region", "role": "role", "tier": "role", "type": "role", gatewayMark: "role",
 }
 
-// parseHeader returns nil if the columns are those of a plain line, whatever their titles.
 func parseHeader(header row) (columnIndices, error) {
 	columns := columnIndices{}
 	for index, title := range header.cells {
@@ -146,8 +159,6 @@ func parseHeader(header row) (columnIndices, error) {
 	_, hasHost := columns["host"]
 	if hasName || hasHost {
 		return columns, nil
-	} else if len(header.cells) <= 3 && columns["region"] == 1 {
-		return nil, nil
 	}
 	return nil, fmt.Errorf("%d: expected a column \"host\" beside \"region\", got %q", header.lineNumber, header.cells)
 }
@@ -156,14 +167,14 @@ var isGatewayByRole = map[string]bool{
 	gatewayMark: true, "yes": true, "true": true, "x": true, "1": true, "": false, "edge": false, "no": false, "false": false, "0": false,
 }
 
-func (c columnIndices) parseHost(cells []string) (Host, error) {
-	if c == nil || len(cells) == 1 { // A plain line may follow a header.
-		fields := strings.Fields(strings.Join(cells, " "))
-		if len(fields) < 2 || len(fields) > 3 || len(fields) == 3 && fields[2] != gatewayMark {
-			return Host{}, fmt.Errorf("expected [NAME=]HOST[:PORT] REGION [%s], got %q", gatewayMark, strings.Join(fields, " "))
-		}
-		return buildHost(fields[0], "", fields[1], len(fields) == 3)
+func parseLine(fields []string) (Host, error) {
+	if len(fields) < 2 || len(fields) > 3 || len(fields) == 3 && fields[2] != gatewayMark {
+		return Host{}, fmt.Errorf("expected [NAME=]HOST[:PORT] REGION [%s], got %q", gatewayMark, strings.Join(fields, " "))
 	}
+	return buildHost(fields[0], "", fields[1], len(fields) == 3)
+}
+
+func (c columnIndices) parseRecord(cells []string) (Host, error) {
 	getCell := func(meaning string) string {
 		if index, exists := c[meaning]; exists && index < len(cells) {
 			return cells[index]
@@ -175,10 +186,9 @@ func (c columnIndices) parseHost(cells []string) (Host, error) {
 		location = getCell("name") + "=" + location
 	}
 	isGateway, isKnown := isGatewayByRole[strings.ToLower(getCell("role"))]
-	if _, hasRole := c["role"]; !hasRole { // As in a plain line.
-		isGateway = len(cells) == 3 && cells[2] == gatewayMark
-	}
-	switch {
+	switch _, hasRole := c["role"]; {
+	case !hasRole && slices.Contains(cells, gatewayMark):
+		return Host{}, fmt.Errorf("expected %q in a column \"role\"", gatewayMark)
 	case location == "" || getCell("region") == "":
 		return Host{}, fmt.Errorf("expected a host and a region, got %q", cells)
 	case !isKnown:

@@ -93,6 +93,7 @@ func TestCSVAsPeopleSaveIt(t *testing.T) {
 		"Region\tName\tAddress\tPort\tRole\nfra\ta\ta.example\t\tGateway\nfra\tb\t192.0.2.1\t5000\tedge",
 		"relay,region,type,notes\na.example,fra,gateway,\"rack #2,\nleft\"\n# Spare\nb=192.0.2.1:5000,fra,,gateway later # Not yet",
 		"\"a.example\";\"fra\";\"gateway\"\n\"b=192.0.2.1:5000\";\"fra\";\n",
+		"host,region\na.example,fra,gateway,\n  # c.example,fra\nb=192.0.2.1:5000,fra # 19\" rack, gateway",
 		"machine region role\na.example fra gateway\nb=192.0.2.1:5000 fra",
 		"machine,region,kind\na.example fra gateway # First\nb=192.0.2.1:5000,fra # Second",
 	} {
@@ -107,7 +108,7 @@ func TestCSVAsPeopleSaveIt(t *testing.T) {
 		"host,region,role\na,fra,gw":                `hosts:2: role is "gw"`,
 		"host,region,port\na:1,fra,2":               "hosts:2: the port is given twice",
 		"host,region\na,":                           "hosts:2: expected a host and a region",
-		"host,region\na,\"fra\nb,ams":               "line 2",
+		"region,host\nfra,\"a\nams,b":               "line 2",
 		"a.example,fra\nhost,region\nb.example,fra": `hosts:1: a host precedes the header`,
 	} {
 		_, err := ParseHosts("hosts", content)
