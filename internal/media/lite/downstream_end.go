@@ -38,6 +38,7 @@ type downstreamEnd struct {
 	code              transport.ErrorCode
 	hasResult, hasFIN bool
 	confirmation      confirmationState
+	confirmationTime  timing.Time // When confirmWrites succeeded.
 }
 
 func (d *downstream) findState() State {
@@ -172,15 +173,20 @@ func (d *downstream) reviewEnd() {
 	}
 }
 
-// getEndTime returns when the end follows the last write. Without a report, a subscriber discards the groups that arrive after the end.
+// getEndTime returns when the end follows the last write. Without a report, a subscriber discards the groups that it has not read at the end.
+// A client's pause therefore begins with the confirmation: a stalled connection delivers the groups long after their writes.
 func (d *downstream) getEndTime() timing.Time {
 	switch reason, writeTime := d.end.reason, d.output.writeTime; {
 	case d.output.endSequence == 0, d.report != nil && reason != media.EndFailed, d.ranges != nil && reason <= media.EndCompleted:
 		return 0
 	case reason == media.EndLeft && d.session.mayBeForeignRelay():
 		return writeTime + d.session.getExternalLinger()
-	default:
+	case d.session.config.Remote != RemoteClient:
 		return writeTime + pauseDuration
+	case d.end.confirmation == confirmationNone:
+		return 0
+	default:
+		return max(writeTime, d.end.confirmationTime) + pauseDuration
 	}
 }
 
@@ -199,7 +205,7 @@ func (d *downstream) confirmWrites() {
 		switch {
 		case d.viewer != viewer: // SUBSCRIBE_UPDATE has moved the end.
 		case isConfirmed:
-			d.end.confirmation = confirmationDone
+			d.end.confirmation, d.end.confirmationTime = confirmationDone, d.getTime()
 			d.reviewEnd()
 		default:
 			d.resetSubscription(transport.CodeReaderTooSlow)

@@ -72,9 +72,8 @@ func (s *Session) probeCreditLocked() {
 		case pingNumber > 0:
 			wasAnswered = probe.answeredCount >= pingNumber
 		case probe.answeredCount == probe.sentCount:
-			probe.sentCount++
-			pingNumber, probe.writeTime = probe.sentCount, time.Now()
-			s.queueFrameLocked(frame{frameType: typePingRequest, value: pingNumber})
+			s.queueScriptProbeLocked()
+			pingNumber = probe.sentCount
 		}
 		s.ignored.probeTimer.Reset(interval)
 	})

@@ -26,8 +26,32 @@ func (s *Session) Ping(ctx context.Context) (aliveTime time.Time, err error) {
 // GetPinger implements transport.ClientSession.
 func (s *Session) GetPinger() *liveness.Pinger { return &s.pinger }
 
-// WaitForRetransmissions implements transport.ClientSession. It returns at once, since TCP keeps the order of all streams.
-func (*Session) WaitForRetransmissions(context.Context) error { return nil }
+// WaitForRetransmissions implements transport.ClientSession. It returns once the client has answered a ping that follows the data.
+// TCP keeps the order of all streams, but after a stall, or behind a busy script, earlier and later data are read together.
+func (s *Session) WaitForRetransmissions(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.answerCondition.Broadcast()
+	})()
+	probe, hasScriptProbe := &s.scriptProbe, s.conn.Subprotocol() != singleFrameSubprotocol
+	for startTime, pingNumber := time.Now(), probe.sentCount+1; ctx.Err() == nil; s.answerCondition.Wait() {
+		switch {
+		case hasScriptProbe && probe.answeredCount >= pingNumber, !hasScriptProbe && !s.answeredPingTime.Before(startTime):
+			return nil
+		case hasScriptProbe && probe.answeredCount == probe.sentCount:
+			s.queueScriptProbeLocked()
+		case !hasScriptProbe && len(s.pingTimes) == 0:
+			s.startPingLocked()
+		}
+	}
+	return context.Cause(ctx)
+}
 
 // sendProbe sends a WebSocket ping. It exists in every QMux draft, and a browser answers
 // it while the page's script is busy, which is not true of QMux's own ping.
@@ -79,6 +103,8 @@ func (s *Session) handlePong(sendTime time.Time, receivedBytes uint64) {
 		s.measurement.ShortDataPacketCount++
 	}
 	s.scriptProbe.handlePong(sendTime)
+	s.answeredPingTime = sendTime
+	s.answerCondition.Broadcast()
 }
 
 func (s *Session) recordArrivalLocked() {

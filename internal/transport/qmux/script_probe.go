@@ -28,6 +28,13 @@ func (s *Session) appendScriptProbeLocked(message []byte) []byte {
 	return appendFrame(message, frame{frameType: typePingRequest, value: p.sentCount})
 }
 
+// queueScriptProbeLocked sends a QMux ping after the queued control frames. The previous ping must have its answer.
+func (s *Session) queueScriptProbeLocked() {
+	p := &s.scriptProbe
+	p.sentCount, p.writeTime = p.sentCount+1, time.Now()
+	s.queueFrameLocked(frame{frameType: typePingRequest, value: p.sentCount})
+}
+
 // completeScriptProbeLocked follows the write of each message.
 func (s *Session) completeScriptProbeLocked() {
 	if p := &s.scriptProbe; p.needsPing {
@@ -45,5 +52,6 @@ func (p *scriptProbe) handlePong(pingTime time.Time) {
 
 func (s *Session) handlePingResponseLocked() {
 	s.scriptProbe.answeredCount, s.scriptProbe.isBusy = s.scriptProbe.sentCount, false
+	s.answerCondition.Broadcast()
 	s.startWriterLocked()
 }

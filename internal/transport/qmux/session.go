@@ -121,6 +121,9 @@ type Session struct {
 	minRoundTrip    time.Duration
 	scriptProbe     scriptProbe
 	idleTimer       *time.Timer
+
+	answeredPingTime time.Time // When the WebSocket ping of the last pong was sent.
+	answerCondition  sync.Cond // Signals the answer to a ping of either kind.
 }
 
 // NewSession starts a session on conn, which it owns and which has negotiated one of Subprotocols.
@@ -133,6 +136,7 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.pinger = liveness.Pinger{SessionContext: s.ctx, SendProbe: s.sendProbe, GetMeasurement: s.getMeasurement, IsOrdered: true}
+	s.answerCondition.L = &s.mutex
 	for _, space := range []*streamSpace{&s.bidi, &s.uni} {
 		space.openCondition.L, space.acceptCondition.L = &s.mutex, &s.mutex
 		space.incomingCredit = newReceiveCredit(config.MaxIncomingStreams)
