@@ -1,11 +1,13 @@
 package media
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -193,4 +195,21 @@ func TestViewerGetsNoLogWhoseEndAnOutageHasDelayedUntilAfterItsCall(t *testing.T
 	p.advanceTime(RetryInterval)
 	require.Equal(t, makeReception(0), later.getReception())
 	require.Equal(t, 2, p.publisher.logCount)
+}
+
+func TestLateAnswerAfterThePublishersExitFindsItsStart(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.viewer.Close()
+	p.publisher.writeGroups(320, 1)
+	v := p.addBlockedViewer()
+	p.publisher.writeGroups(40, 1)
+	p.publisher.completeAndExit(p.origin)
+	v.link.isBlocked = false
+	p.advanceTime(RetryInterval)
+	var violation error
+	if results := v.getReception().results; results[0] != ResultComplete {
+		require.Equal(t, []Result{ResultUnknown}, results)
+		violation = errors.New("the origin has the due groups, but does not know when they were written")
+	}
+	testsupport.ExpectFailure(t, violation)
 }
