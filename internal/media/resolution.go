@@ -10,8 +10,6 @@ func (c *cursor) reviewResolution() {
 		c.lateStart.replica.useTime = t.node.now
 	}
 	switch {
-	case c.hasReadLastLog():
-		c.settleWith(Event{})
 	case !c.isFollowed && t.isDue(c.leaveTime+SettleTimeout):
 		c.settleUnresolved()
 	case !t.isDue(c.retryTime):
@@ -22,7 +20,7 @@ func (c *cursor) reviewResolution() {
 	}
 }
 
-// hasReadLastLog reports whether an earlier cursor has had the end of the last log of the publication, so that this one needs no answer.
+// hasReadLastLog reports whether an earlier cursor has had the end of the last log of the publication.
 func (c *cursor) hasReadLastLog() bool {
 	return !c.seeksPreviousLog() && slices.ContainsFunc(c.viewer.history, func(p *progress) bool {
 		return p.waitStartTime <= c.dueTime && hasPublication(p.endedPublications, c.publication)
@@ -30,7 +28,13 @@ func (c *cursor) hasReadLastLog() bool {
 }
 
 // settleUnresolved ends a cursor whose publication may have had a log.
-func (c *cursor) settleUnresolved() { c.settleWith(Event{Kind: EventResult, Result: ResultUnknown}) }
+func (c *cursor) settleUnresolved() {
+	if c.hasReadLastLog() {
+		c.settleWith(Event{})
+	} else {
+		c.settleWith(Event{Kind: EventResult, Result: ResultUnknown})
+	}
+}
 
 func (c *cursor) handleReply(outcome reply) {
 	switch {

@@ -134,3 +134,16 @@ func TestLogThatIsMutedBeforeItsHeadIsKnownPassesItsRest(t *testing.T) {
 	require.Equal(t, 1+2*110, p.viewer.countNewObjects())
 	require.Equal(t, []Result{ResultComplete, ResultComplete}, p.viewer.getReception().results)
 }
+
+// Behind an external relay, a publisher that returns has the same publication ID.
+func TestPublicationThatReturnsAfterADepartureIsAskedForItsNextLog(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.publisher.writeGroups(2, 1)
+	p.publisher.source.Close()
+	p.viewer.SetAnnounced(Publication{})
+	p.runUntilIdle()
+	returned := p.addPublisher(p.origin, 1)
+	p.viewer.SetAnnounced(returned.publication)
+	p.advanceTime(RetryInterval)
+	require.Equal(t, 1, returned.logCount)
+}
