@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/mutation"
 )
 
 // A name that has several publishers ends at each relay at another time, so the origin's own gate can precede that of another relay,
@@ -40,7 +41,7 @@ func (s *Session) canRepeatRequest() bool {
 // repeatRequest runs at each tick, before the stamp. No stamp exceeds the time of the last tick, so this request covers all until the next.
 func (s *Session) repeatRequest() {
 	clock := s.registry.clock
-	if clock.Now >= s.contestedUntil || clock.Now >= s.changedUntil && !s.registry.table.IsStampAwaited() || !s.canRepeatRequest() {
+	if clock.Now >= s.contestedUntil || clock.Now >= s.changedUntil && !s.registry.table.IsStampAwaited() || !s.canRepeatRequest() || mutation.IsActive(mutation.Confirmation) {
 		return
 	}
 	var contested []*Publication
