@@ -26,9 +26,23 @@ Three streams leave two while one is replaced. They are spread over the list, an
 - **A silent relay must not keep a name.** A lease ends after 4.55 s, which leaves 450 ms. Heartbeats every 500 ms cannot show silence in that time, so the command asks for one every 100 ms. A relay of 0.4 ignores that.
 - **A late stream must not repeat a broadcast.** A gate of 5 s follows each end. A stream that lags the others by 2 s, judged by the times of its events, does not count.
 - **The streams must not wait for the webhook.** Their order would be lost, so the backlog has moved from the relay into the command.
+- **A search must end soon.** With a head start of 100 ms each, 600 silent candidates kept the command from its only relay for a minute. Cancelling a search at the loss of a stream did not help, since the next was as long. The head start now shrinks.
 - **Absence without an end is weak.** It waits for three streams, or for 3 s.
 
 With real processes, the end that had taken 5.8 s took 4.53 s, in one run.
+
+## What it costs
+
+Four relays, the publishers and the command shared three cores. Each figure is the range of three alternating runs with 40,000 names.
+
+| | One stream | Three streams |
+| --- | --- | --- |
+| Last start printed | 0.56 to 0.66 s | 0.97 to 1.00 s |
+| Last end printed | 0.51 to 0.55 s | 0.89 to 0.95 s |
+| CPU time of the command | 1.0 to 1.2 s | 2.6 to 2.8 s |
+| Its peak memory | 51 to 52 MB | 90 to 91 MB |
+
+With one name, an end took 6 ms instead of 2 ms, and the command used 0.2 s of CPU time in 11 s instead of 0.01 s, in one run each.
 
 ## Requests that are applied late
 

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
@@ -57,5 +59,25 @@ func TestAccessLogLacksAtMostAMinuteAndCountsNoByteTwice(t *testing.T) {
 		subscribedBytes, frameBytes := sumAccessLog(t, path)
 		expected := uint64(len("label") * len(viewer.getFrames()))
 		require.Equal(t, []uint64{expected, expected, expected}, []uint64{subscribedBytes, frameBytes, r.getAudience("x").Bytes})
+	})
+}
+
+func TestBytesThatACrashedViewerHasNotReceivedAreNotBilled(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a")
+		r.publishNames("label", "x")
+		r.observeAll().waitForActiveCount(1)
+		client := connectClient(t, r.GetClientAddress())
+		viewer := client.subscribeTrack("x", "video")
+		viewer.waitForFrames("label")
+		require.NoError(t, client.socket.Close())
+		time.Sleep(time.Minute)
+		billedBytes, receivedBytes := r.getAudience("x").Bytes, uint64(len("label")*len(viewer.getFrames()))
+		require.GreaterOrEqual(t, billedBytes, receivedBytes)
+		var violation error
+		if billedBytes > receivedBytes {
+			violation = fmt.Errorf("%d bytes are billed, expected the %d that the viewer has received", billedBytes, receivedBytes)
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }

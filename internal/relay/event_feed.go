@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -24,6 +25,9 @@ type changeRecorder struct {
 
 func (c *changeRecorder) HandleChange(change announce.Change, p, replaced *claims.Publication) {
 	now := c.relay.node.Table.GetTime()
+	if change == announce.EndDeparture && hasSessionTimedOut(p) {
+		change = announce.EndTimeout
+	}
 	if change.IsEnd() || replaced != nil {
 		c.recordEnd(cmp.Or(replaced, p), change, now)
 	}
@@ -32,6 +36,16 @@ func (c *changeRecorder) HandleChange(change announce.Change, p, replaced *claim
 		record.Change, record.Elapsed = change, now
 		c.log.AppendRecord(record)
 	}
+}
+
+// hasSessionTimedOut reports whether p is local, and its session has ended by an idle timeout. After a pause of the relay, that can precede the expiry of the lease.
+func hasSessionTimedOut(p *claims.Publication) bool {
+	owner, hasOwner := p.GetPublisherOwner().(*endpoint)
+	if !hasOwner || owner.owningClient == nil {
+		return false
+	}
+	var failure interface{ Timeout() bool }
+	return errors.As(context.Cause(owner.owningClient.session.Context()), &failure) && failure.Timeout()
 }
 
 func newEventRecord(p *claims.Publication) events.Record {

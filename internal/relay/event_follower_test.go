@@ -1,12 +1,14 @@
 package relay_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +22,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin/eventfeed"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
@@ -70,10 +73,11 @@ func (e *adminEndpoint) OpenEventStream(ctx context.Context, request events.Requ
 	return reader, nil
 }
 
-// followedMesh is a full mesh with a follower. The origin is not among its first candidates.
+// followedMesh is a full mesh with a follower. Any other address is silent.
 type followedMesh struct {
 	t         *testing.T
 	endpoints []*adminEndpoint
+	selector  *eventfeed.Selector
 	isBlocked atomic.Bool
 
 	mutex   sync.Mutex
@@ -94,7 +98,9 @@ func startFollowedMesh(t *testing.T, relayCount int, isOld bool) *followedMesh {
 	}
 	time.Sleep(3 * time.Second)
 	logger, selector := slog.New(slog.DiscardHandler), eventfeed.NewSelector(nil, 5*time.Second)
-	selector.NewClient = func(address string) eventfeed.Client { return byAddress[address] }
+	silent := &adminEndpoint{}
+	silent.isPaused.Store(true)
+	m.selector, selector.NewClient = selector, func(address string) eventfeed.Client { return cmp.Or(byAddress[address], silent) }
 	selector.TrackRelays(t.Context(), logger, func(context.Context) []fleet.Relay { return relays })
 	follower := &eventfeed.Follower{Relays: selector, Logger: logger, Output: m.recordEvent}
 	var done sync.WaitGroup
@@ -150,7 +156,7 @@ func TestFaultsOfFollowedRelaysEndNoLiveBroadcast(t *testing.T) {
 			}
 		},
 		"two are partitioned and the third fails": func(m *followedMesh, followed, others []*adminEndpoint) {
-			m.setPartition(true, append(slices.Clone(others[1:]), followed[1:]...)...)
+			m.setPartition(true, append(slices.Clone(others[:3]), followed[1:]...)...)
 			time.Sleep(8 * time.Second)
 			followed[0].isPaused.Store(true)
 		},
@@ -171,7 +177,7 @@ func TestFaultsOfFollowedRelaysEndNoLiveBroadcast(t *testing.T) {
 	runVirtualCases(t, cases, func(t *testing.T, c testCase) {
 		m := startFollowedMesh(t, 7, c.isOld)
 		followed, others := m.listEndpoints(true), m.listEndpoints(false)
-		publisher := others[0].publishNames("", "early")
+		publisher := others[3].publishNames("", "early")
 		time.Sleep(4 * time.Second)
 		c.applyFault(m, followed, others)
 		time.Sleep(10 * time.Second)
@@ -197,19 +203,47 @@ func TestPauseOfAFollowedRelayLosesNoShortBroadcast(t *testing.T) {
 }
 
 func TestPauseOfAFollowedRelayDelaysNoEndPastFiveSeconds(t *testing.T) {
-	virtualnet.RunTest(t, func(t *testing.T) {
-		m := startFollowedMesh(t, 3, false)
-		for pauseTime := 3500 * time.Millisecond; pauseTime < 4700*time.Millisecond; pauseTime += 110 * time.Millisecond {
+	runVirtualCases(t, followedVersions, func(t *testing.T, isOld bool) {
+		m := startFollowedMesh(t, 3, isOld)
+		var lateEnds []error
+		for pauseTime := 3500 * time.Millisecond; pauseTime < 4700*time.Millisecond; pauseTime += 30 * time.Millisecond {
 			name := pauseTime.String()
 			publisher := m.endpoints[1].publishNames("", name)
-			time.Sleep(pauseTime)
+			time.Sleep(pauseTime - 2*time.Second)
 			require.NoError(t, publisher.socket.Close())
 			time.Sleep(pauseTime)
 			m.endpoints[0].isPaused.Store(true)
 			time.Sleep(5*time.Second - pauseTime)
+			if len(m.getChanges(name)) < 2 {
+				lateEnds = append(lateEnds, fmt.Errorf("no end within 5 s of a crash, with a pause after %v", pauseTime))
+			}
+			time.Sleep(400 * time.Millisecond)
 			require.Equal(t, []string{"start publish", "end timeout"}, m.getChanges(name), "pause after %v", pauseTime)
 			m.endpoints[0].isPaused.Store(false)
 		}
+		if isOld { // Its heartbeats are 500 ms apart. The phase of those decides whether an end is late.
+			testsupport.ExpectIntermittentFailure(t, errors.Join(lateEnds...))
+		}
+		require.Empty(t, lateEnds)
+	})
+}
+
+func TestFollowerReturnsToItsOnlyRelayAmongManySilentOnes(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		m := startFollowedMesh(t, 1, false)
+		relays := []fleet.Relay{{Address: "r0", Status: new(m.endpoints[0].getStatus())}}
+		for index := range 600 {
+			relays = append(relays, fleet.Relay{Address: fmt.Sprint("silent-", index)})
+		}
+		linkPath(t, m.endpoints[0].testRelay, startRelay(t, "unlisted"))
+		m.selector.TrackRelays(t.Context(), slog.New(slog.DiscardHandler), func(context.Context) []fleet.Relay { return relays })
+		time.Sleep(5 * time.Second)
+		m.endpoints[0].isDown.Store(true)
+		time.Sleep(150 * time.Millisecond)
+		m.endpoints[0].isDown.Store(false)
+		m.endpoints[0].publishNames("", "x")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"start publish"}, m.getChanges("x"))
 	})
 }
 
@@ -236,5 +270,42 @@ func TestFollowerGetsEveryEventOfAnOutageOfAllAdminServers(t *testing.T) {
 		require.Equal(t, []string{"start publish", "end departure"}, m.getChanges("short"))
 		require.Equal(t, []string{"disconnected ", "connected "}, m.getChanges("")[2:])
 		require.Len(t, m.listEndpoints(true), relayCount)
+	})
+}
+
+// Each fault hits one relay at a time, and never the origin, so the output must equal what the publisher did.
+func TestRandomFaultsOfOneRelayLeaveTheEventsExact(t *testing.T) {
+	seeds := map[string]uint64{}
+	for seed := range uint64(8) {
+		seeds[fmt.Sprint("seed ", seed)] = seed
+	}
+	runVirtualCases(t, seeds, func(t *testing.T, seed uint64) {
+		m, random := startFollowedMesh(t, 5, seed%2 == 1), rand.New(rand.NewPCG(seed, 0))
+		publisher, isLive, expected := m.endpoints[4].publishNames("", "kept"), map[string]bool{}, map[string][]string{"kept": {"start publish"}}
+		changeNames := func(duration time.Duration) {
+			for range duration / (200 * time.Millisecond) {
+				name := fmt.Sprint(random.IntN(6))
+				if isLive[name] = !isLive[name]; isLive[name] {
+					require.NoError(t, publisher.Publish(newProducer(""), name))
+					expected[name] = append(expected[name], "start publish")
+				} else {
+					publisher.Unpublish(name)
+					expected[name] = append(expected[name], "end departure")
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+		for range 6 {
+			victim := m.endpoints[random.IntN(4)]
+			setFault := []func(bool){victim.isPaused.Store, victim.isDown.Store, func(isCut bool) { m.setPartition(isCut, victim) }}[random.IntN(3)]
+			setFault(true)
+			changeNames(time.Duration(random.Int64N(int64(7 * time.Second))))
+			setFault(false)
+			changeNames(2 * time.Second)
+		}
+		time.Sleep(6 * time.Second)
+		for name, changes := range expected {
+			require.Equal(t, changes, m.getChanges(name), name)
+		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,25 @@ func TestEventsCommandContinuesAtAnotherRelay(t *testing.T) {
 	assert.NotContains(t, follower.GetLog(), "other/name")
 	require.NoError(t, origin.Kill())
 	follower.WaitForLog(t, `"type":"disconnected"`)
+}
+
+func TestCrashOfAPublisherDuringAPauseOfItsOriginIsATimeout(t *testing.T) {
+	t.Chdir(t.TempDir())
+	origin := startRelay(t, "origin", "dev = true")
+	arguments := []string{"publish", "--synthetic", "--dev", "--relay", origin.clientAddress}
+	for index := range 5000 { // A large table waits longer for renewals after a pause.
+		arguments = append(arguments, fmt.Sprint("other/", index))
+	}
+	publisher := startProcess(t, append(arguments, "live/x")...)
+	follower := startProcess(t, "events", "live", "--json", "--admin", origin.adminAddress)
+	follower.WaitForLog(t, `"type":"start","name":"live/x"`)
+	require.NoError(t, publisher.Kill())
+	time.Sleep(time.Second) // The relay reads the last packets.
+	require.NoError(t, origin.Signal(syscall.SIGSTOP))
+	time.Sleep(6 * time.Second) // It exceeds the idle timeout of the session.
+	require.NoError(t, origin.Signal(syscall.SIGCONT))
+	follower.WaitForLog(t, `"type":"end","name":"live/x"`)
+	assert.Contains(t, follower.GetLog(), `"name":"live/x","cause":"timeout"`)
 }
 
 func TestServerSentEventsResumeAtTheLastID(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// probeDelay is the head start of each candidate over the next.
+	// probeDelay is the head start of the first candidate. Each further one has 5% less, so all of a large fleet are tried within 2 s.
 	probeDelay        = 100 * time.Millisecond
 	maxReportedErrors = 5
 	// crawlInterval is how soon a relay that has joined is a candidate, and has its name in events.
@@ -179,16 +179,18 @@ func (s *Selector) selectRelay(ctx context.Context, request search) (probe, erro
 	results := make(chan probe, len(candidates))
 	var fallback probe
 	var errs []error
+	delay := probeDelay
 	for startedCount, finishedCount := 0, 0; finishedCount < len(candidates); {
 		var nextStart, expiry <-chan time.Time
 		if startedCount < len(candidates) {
 			go func(address string) { results <- s.probeRelay(ctx, address) }(candidates[startedCount])
-			startedCount, nextStart = startedCount+1, time.After(probeDelay)
+			startedCount, nextStart = startedCount+1, time.After(delay)
 		} else if len(request.followed) > 0 {
 			expiry = time.After(probeInterval)
 		}
 		select {
 		case <-nextStart:
+			delay -= delay / 20
 		case <-expiry:
 			finishedCount = len(candidates)
 		case result := <-results:

@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -55,7 +56,7 @@ const (
 )
 
 // errIdleTimeout is the cause of a session that received nothing for Config.IdleTimeout.
-var errIdleTimeout = errors.New("qmux: idle timeout")
+var errIdleTimeout = fmt.Errorf("qmux: idle timeout: %w", context.DeadlineExceeded)
 
 // Config holds a session's role and limits. Every number must be positive.
 type Config struct {
