@@ -30,5 +30,11 @@ Only the last was built. The others were rejected on paper.
 
 ## What remains
 
-Groups that merely expired at the origin do not count as evicted: it and the publisher expire a group up to a second apart, so many long tracks would wait for their viewers.
+A checker of writers' results then found two more false confirmations in 30,000 schedules with small caches. A waiting origin expired the log until the rest fit its quarter, and an edge evicted groups of an ordered log that had expired upstream.
+So an offered log does not expire, and an ordered log that has lost its start waits for its subscribers.
+The wait for an interrupted subscriber at first reported no progress, so a mere change of route gave `unknown`: 791 times in 100,000 schedules, and 15 with the reports.
+
+Version 0.4 confirms a lost frame of an ordered log in 62 of 30,000 such schedules, and this design in 1 of 100,000. There a viewer's first request was still in flight at the acknowledgement.
+
+Expired groups of an unordered log do not count as evicted: each long track would wait for its viewers.
 A viewer of an unordered track that is behind by more than the retention gets an error, and its publisher none. Counting that would let any viewer's outage, hours earlier, fail `Shutdown`.

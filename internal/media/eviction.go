@@ -13,9 +13,9 @@ func (r *replica) evictEntry(position Position) {
 }
 
 // evictExpiredGroups removes the groups whose retention has passed. The newest group stays, and so do
-// a writer's ended log, a pinned one, and what a reader has yet to take of an ordered log.
+// a writer's ended log, one that is being handed over or is pinned, and what a reader has yet to take of an ordered log.
 func (r *replica) evictExpiredGroups() {
-	if r.writer != nil && r.hasEndRecord() || r.pinnedBytes > 0 {
+	if r.writer != nil && r.hasEndRecord() || r.pinnedBytes > 0 || r.offer != nil && !r.offer.isAcknowledged {
 		return
 	}
 	now := r.node.now

@@ -71,12 +71,26 @@ func (r *replica) needsPublisher() bool {
 	switch {
 	case len(r.readers) == 0 && !mayResume:
 		return false
+	case r.hasExpiredOrderedRecords() && slices.ContainsFunc(r.readers, (*reader).needsAllRecords):
+		return true // Only a request in vain tells the publisher that a viewer lacks them.
 	case !isLeaving && !r.isTrimmed() && r.canPin() && !slices.ContainsFunc(r.readers, needsEvicted):
 		return false
-	case slices.ContainsFunc(r.readers, (*reader).needsAllRecords), mayResume && r.isTrimmed() && r.header.Properties.IsOrdered:
+	case slices.ContainsFunc(r.readers, (*reader).needsAllRecords), r.awaitsResumption():
 		return true // If they make no progress, the publisher gives up after SettleTimeout.
 	}
 	return !r.track.isDue(max(o.time, r.arrivalTime) + maxAcknowledgementDelay) // The others have exceeded their maximum latency by then.
+}
+
+// awaitsResumption reports whether an origin keeps the publisher of a trimmed ordered log for a subscriber that was interrupted.
+// It reports progress meanwhile, because that subscriber may have finished on another route.
+func (r *replica) awaitsResumption() bool {
+	mayResume := r.departure.isInterrupted && r.node.now < r.departure.lingerEnd
+	return mayResume && r.offer != nil && !r.offer.isAcknowledged && r.header.Properties.IsOrdered && r.node.isOriginOf(r.getLocation()) && r.isTrimmed()
+}
+
+// hasExpiredOrderedRecords reports whether the log is ordered, and the node no longer has all of it.
+func (r *replica) hasExpiredOrderedRecords() bool {
+	return r.header.Properties.IsOrdered && len(r.subtractKnown(RangeSet{{Position{Group: r.header.FirstGroup}, Infinity}})) > 0
 }
 
 // isTrimmed reports whether a limit has evicted any offered record.
@@ -96,13 +110,14 @@ func (d *reader) isReadingEndedLog(since timing.Time) bool {
 // reviewEndedUpstream tells the origin of an ended log, hop by hop, whether viewers still depend on it.
 func (r *replica) reviewEndedUpstream() {
 	reportTime := max(r.reportTime, r.endTime)
+	hasProgress := func(d *reader) bool { return d.isReadingEndedLog(reportTime) }
 	switch u := r.upstream; {
 	case u == nil:
 		r.reportReturn()
 	case !r.hasEnded() || u.session.config.IsAdapter:
 	case r.hasReceivedOrderedLog():
 		u.cancelSubscription(departure{})
-	case r.node.now-reportTime >= RetryInterval && slices.ContainsFunc(r.readers, func(d *reader) bool { return d.isReadingEndedLog(reportTime) }):
+	case r.node.now-reportTime >= RetryInterval && (slices.ContainsFunc(r.readers, hasProgress) || len(r.readers) == 0 && r.awaitsResumption()):
 		r.reportTime = r.node.now
 		u.sendRequest(nil)
 	}

@@ -203,3 +203,40 @@ func TestPublisherFailsIfAViewerOfAnOrderedLogFallsBehindItsRetention(t *testing
 	require.True(t, slices.Contains(h.viewer.getReception().results, ResultMissing))
 	require.Equal(t, ResultMissing, h.publisher.GetResult())
 }
+
+func TestOriginDoesNotMakeRoomForAnOfferedLogByExpiringIt(t *testing.T) {
+	h := newHandover(t, 2, false, Preferences{})
+	sender := h.viewer.link.remote
+	sender.holdsRecords = true
+	h.origin.SetMaxBytes(2 * handoverObjectCount * handoverObjectBytes)
+	h.edge.config.MaxLogBytes, h.relays[1].config.MaxLogBytes = 10*handoverObjectBytes, 10*handoverObjectBytes
+	h.writeTrack()
+	h.sendSlowly(sender, time.Second)
+	h.requireDelivery()
+}
+
+func TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups(t *testing.T) {
+	h := newHandover(t, 2, true, Preferences{})
+	h.viewer.link.remote.holdsRecords = true
+	h.publisher.writeGroups(2, handoverObjectBytes)
+	h.advanceTime(Retention + 2*steadyReviewInterval)
+	h.writeTrack()
+	h.edge.SetMaxBytes(10 * handoverObjectBytes)
+	h.viewer.link.remote.holdsRecords = false
+	h.advanceAndExit(2 * RetryInterval)
+	require.Less(t, h.viewer.getReception().objectCount, 4+handoverObjectCount)
+	require.Equal(t, ResultMissing, h.publisher.GetResult())
+}
+
+func TestViewerThatFinishesATrimmedLogOnAnotherRouteDoesNotFailThePublisher(t *testing.T) {
+	h := newHandover(t, 1, true, Preferences{})
+	h.peerLink.remote.holdsRecords = true
+	h.limitLogBytes(90 * handoverObjectBytes)
+	h.writeTrack()
+	h.advanceAndExit(RetryInterval)
+	h.edge.routeThrough(h.origin)
+	h.advanceAndExit(RetryInterval)
+	h.peerLink.closeLink(true)
+	h.advanceAndExit(Retention + RetryInterval)
+	h.requireDelivery()
+}

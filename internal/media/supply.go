@@ -54,7 +54,7 @@ func (r *replica) listNeededRanges() RangeSet {
 
 func (r *replica) reviewSupply() {
 	r.tryAlternative()
-	isIdle := r.breakCycle()
+	isIdle := r.breakCycle() && !r.awaitsResumption()
 	needed := r.listNeededRanges()
 	if len(needed) == 0 && (isIdle || r.upstream == nil) {
 		r.previous.cancelSubscription(r.departure)

@@ -29,6 +29,8 @@ type class struct {
 	continuesMoves   bool    // A viewer is shown the publications of one Go publisher as one, unless the name ends between them.
 	dialect          dialect // Of some peer links.
 	losesCopies      bool    // The last copy of an object can be lost, so a true error is no violation.
+	// checksConfirmations means that only evictions lose objects, so the writer of an ordered log must report them.
+	checksConfirmations bool
 }
 
 var classes = []class{

@@ -216,6 +216,7 @@ func (w *world) runSchedule() {
 		return !slices.ContainsFunc(w.publishers, (*publisher).isBusy) && !slices.ContainsFunc(w.viewers, (*viewer).isBusy)
 	})
 	w.checkProperty(hasSettled, violationHang, "a viewer or a publisher has no result")
+	w.checkConfirmations()
 	for _, v := range w.viewers {
 		if v.viewer != nil {
 			v.checkFinalResults()
