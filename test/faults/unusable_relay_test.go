@@ -5,6 +5,7 @@ package faults_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -84,5 +85,30 @@ func TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback(t *testing.T
 		violation := publisher.Shutdown(context.Background())
 		require.True(t, violation == nil || errors.Is(violation, client.ErrDeliveryUnknown), "Shutdown returned %v", violation)
 		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+// The idle timeout discards a session whose path is about to return, and a new one needs four round trips.
+func TestShortCutEndsNoNameAtADistantWebTransportWatcher(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const watcherCount = 20
+		relay, properties := startRelay(t, "a"), netem.Properties{Delay: 200 * time.Millisecond}
+		require.NoError(t, dialClient(t, relay.clientAddress).Publish(nil, "x"))
+		var violation error
+		for index := range watcherCount {
+			path := startPath(t, relay.clientAddress, properties)
+			watcher := dialClient(t, "https://"+path.address)
+			recorder := recordWatch(t, watcher, "")
+			recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+			time.Sleep(time.Second + time.Duration(index)*time.Second/watcherCount)
+			path.setProperties(netem.Properties{IsCut: true})
+			time.Sleep(2 * time.Second)
+			path.setProperties(properties)
+			time.Sleep(maxEndDelay)
+			if watcher.Close(); recorder.getCounts() != (eventCounts{startCount: 1}) {
+				violation = fmt.Errorf("watcher %d has the events %+v after a cut of 2 s, expected one start", index, recorder.getCounts())
+			}
+		}
+		testsupport.ExpectIntermittentFailure(t, violation)
 	})
 }

@@ -1,6 +1,7 @@
 package litedriver
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -173,5 +175,21 @@ func TestViewerGetsTheFramesThatFollowedAnAbandonedQuery(t *testing.T) {
 		writeBytes(t, group, []byte(wholeFrame))
 		advanceTime(time.Second)
 		second.requireHistory("0.0 0.1")
+	})
+}
+
+// Version 0.3 states no age of a log, so the viewer cannot tell this one from a log that preceded it.
+func TestViewerGetsTheFirstGroupOfALogThatBeganDuringAShortWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t)
+		source, viewer := n.routeToScriptedSource(configureRemote(lite.RemotePeer)), n.startViewer()
+		source.acceptWithReport(1, testLogID).sendGroups(1)
+		advanceTime(5 * time.Second)
+		viewer.requireHistory("1.0")
+		var violation error
+		if len(source.requests) == 0 {
+			violation = errors.New("the viewer has not requested group 0")
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }
