@@ -67,7 +67,8 @@ func (s *Session) repeatRequest() {
 
 // isAwaiting reports whether the answer to request would give p evidence.
 func (p *Publication) isAwaiting(request *Request) bool {
-	return p.request == request || p.request != nil && p.request.IsRepeated && p.awaitedSince <= request.sentAt
+	acceptsEarlier := p.status == statusHeld || p.request != nil && p.request.IsRepeated
+	return p.request == request || acceptsEarlier && p.awaitedSince <= request.sentAt
 }
 
 // applyConfirmation follows the answer to a request that p isAwaiting.
@@ -78,12 +79,14 @@ func (p *Publication) applyConfirmation(request *Request) {
 	if isLate {
 		s.repeatsFrom = now + timing.Retention
 	}
-	if p.request == request || isLate || p.status == statusRenewed || p.applied.isUnconfirmed { // Only this removes the mark of an unconfirmed publication.
+	isFinal := isLate || p.status == statusRenewed || p.applied.isUnconfirmed // Only a final answer removes the mark of an unconfirmed publication.
+	switch {
+	case p.request == request, isFinal && request.sentAt >= p.gatedAt:
 		p.clearGate()
-		return
+	case p.status != statusRenewed:
+		p.awaitedSince = request.sentAt + 1
+		p.holdEvidence(request.sentAt)
 	}
-	p.awaitedSince = request.sentAt + 1
-	p.holdEvidence(request.sentAt)
 }
 
 // holdEvidence lets the publication have evidence up to heardAt.

@@ -69,8 +69,10 @@ type requests struct {
 // awaitAnswer leaves p in newStatus until the answer to a request that has yet to be sent.
 func (p *Publication) awaitAnswer(newStatus status) {
 	p.leaveRequest()
+	if p.gatedAt = p.session.registry.clock.Now; p.status != statusHeld || newStatus != statusHeld { // An earlier answer still advances a hold.
+		p.awaitedSince = p.gatedAt
+	}
 	p.setStatus(newStatus)
-	p.awaitedSince = p.session.registry.clock.Now
 	if s := p.session; !p.isQueued {
 		p.isQueued, s.unrequested = true, append(s.unrequested, p)
 	}

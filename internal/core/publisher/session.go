@@ -67,6 +67,7 @@ type Publication struct {
 	contestedUntil timing.Time
 	// awaitedSince is when the oldest request was sent, or could have been, whose answer would give it evidence.
 	awaitedSince timing.Time
+	gatedAt      timing.Time // Of the last awaitAnswer.
 	// isGated is set while a relay may be waiting to start the publication, and its client has not confirmed it.
 	isGated bool
 	// isStandby is set while a newer publication of the name is announced here.
