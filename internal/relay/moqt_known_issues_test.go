@@ -1,0 +1,181 @@
+package relay_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
+	"github.com/relaymesh/relaymesh/internal/wire/moqt"
+)
+
+// settleDelay exceeds the time for which an origin awaits the rest of a group.
+const settleDelay = 3 * time.Second
+
+// expectDifference ends the test of a known issue, which must give exactly the result known instead of expected.
+func expectDifference[Value any](t *testing.T, expected, known, actual Value) {
+	t.Helper()
+	var violation error
+	if !assert.ObjectsAreEqual(expected, actual) {
+		require.Equal(t, known, actual, "the result is neither right nor that of the known issue")
+		violation = fmt.Errorf("got %v, expected %v", actual, expected)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// expectBrokenPromise ends the test of a known issue, which description states.
+func expectBrokenPromise(t *testing.T, isKept bool, description string) {
+	t.Helper()
+	var violation error
+	if !isKept {
+		violation = errors.New(description)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// listDeliveries returns, sorted, what subscriptions and fetches have delivered after settleDelay.
+func (p *moqtPeer) listDeliveries() (subscribed, fetched []string) {
+	time.Sleep(settleDelay)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Sorted(slices.Values(p.subscribed)), slices.Sorted(slices.Values(p.fetched))
+}
+
+func runOnMoQTTrack(t *testing.T, answer moqt.Message, run func(t *testing.T, m *moqtTrack)) {
+	virtualnet.RunTest(t, func(t *testing.T) { run(t, startMoQTTrack(t, moqt.Draft22, answer)) })
+}
+
+func TestMoQTObjectThatReopensItsGroupReachesALiteViewer(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
+		viewer := m.edge.subscribeVideo("live/x")
+		for id := range uint64(3) {
+			time.Sleep(time.Second)
+			require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{ID: id}, id).Close())
+		}
+		m.finishTrack(3)
+		err := viewer.waitForEnd()
+		expectBrokenPromise(t, len(viewer.getFrames()) == 3 || err != nil, "the track has ended cleanly without its later objects")
+	})
+}
+
+func TestMoQTGroupBelowTheFirstIsDeliveredOrReported(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{Parameters: moqt.Parameters{Largest: &moqt.Location{Group: 5}}}, func(t *testing.T, m *moqtTrack) {
+		m.sendFill(t, makeMoQTObject(5, 0))
+		m.downstream.expectMessage(moqt.TypeSubscribeOK)
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 3, IsGroupEnd: true}, 0).Close())
+		m.finishTrack(2)
+		code := m.downstream.expectMessage(moqt.TypePublishDone).Code
+		subscribed, _ := m.viewer.listDeliveries()
+		expectBrokenPromise(t, slices.Contains(subscribed, "3/0 #0 3.0") || code != moqt.DoneTrackEnded, "TRACK_ENDED follows without group 3")
+	})
+}
+
+func TestFirstMoQTViewerLearnsTheLargestObject(t *testing.T) {
+	largest := &moqt.Location{Group: 5, Object: 2}
+	runOnMoQTTrack(t, moqt.Message{Parameters: moqt.Parameters{Largest: largest}}, func(t *testing.T, m *moqtTrack) {
+		expectDifference(t, largest, nil, m.downstream.expectMessage(moqt.TypeSubscribeOK).Parameters.Largest)
+	})
+}
+
+func TestResetOfAMoQTSubgroupLeavesTheOthersComplete(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
+		base, enhancement := m.publisher.writeSubgroup(moqt.Subgroup{}, 0, 2), m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #2 0.2", "0/1 #1 0.1")
+		require.NoError(t, base.Close())
+		enhancement.CancelWrite(0)
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0)
+		subscribed, _ := m.viewer.listDeliveries()
+		expectDifference(t, []string{"0/0 FIN", "0/1 reset", "1/0 #0 1.0"}, []string{"0/0 reset", "0/1 reset", "1/0 #0 1.0"}, subscribed)
+	})
+}
+
+func TestMoQTEndOfTrackIsForwarded(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
+		writer := m.publisher.writeSubgroup(moqt.Subgroup{}, 0)
+		require.NoError(t, writer.WriteObject(moqt.Object{Location: moqt.Location{Object: 1}, Status: moqt.StatusEndOfTrack}))
+		require.NoError(t, writer.Close())
+		m.finishTrack(1)
+		subscribed, _ := m.viewer.listDeliveries()
+		expectBrokenPromise(t, slices.ContainsFunc(subscribed, func(delivery string) bool { return strings.HasPrefix(delivery, "0/0 #1") }), "End of Track is dropped")
+	})
+}
+
+func TestExpiredMoQTObjectIsNotServed(t *testing.T) {
+	properties := moqt.MakePairs(moqt.Pair{Type: moqt.PropertyCacheDuration, Number: 1000})
+	runOnMoQTTrack(t, moqt.Message{Properties: properties}, func(t *testing.T, m *moqtTrack) {
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0).Close())
+		time.Sleep(settleDelay)
+		m.viewer.openRequest(makeMoQTFetch("live/x", 0, 0))
+		_, fetched := m.viewer.listDeliveries()
+		expectBrokenPromise(t, !slices.Contains(fetched, "0/0 #0 0.0"), "an object is served after its MAX_CACHE_DURATION")
+	})
+}
+
+func TestMandatoryMoQTPropertyIsRefusedAsAnExtension(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{Properties: moqt.MakePairs(moqt.Pair{Type: 0x4000})}, func(t *testing.T, m *moqtTrack) {
+		expectDifference(t, moqt.ErrorUnsupportedExtension, uint64(moqt.ErrorNotSupported), m.downstream.expectMessage(moqt.TypeRequestError).Code)
+	})
+}
+
+func TestFetchFromAStoppedMoQTTrackReachesThePublisher(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0).Close())
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 FIN")
+		m.downstream.Cancel()
+		time.Sleep(2 * settleDelay)
+		m.viewer.openRequest(makeMoQTFetch("live/x", 3, 4))
+		time.Sleep(settleDelay)
+		expectBrokenPromise(t, len(m.publisher.requests) > 0, "the relay answers from its stopped log")
+	})
+}
+
+func TestFetchFromACompletedMoQTTrackReachesThePublisher(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{Parameters: moqt.Parameters{Largest: &moqt.Location{Group: 5}}}, func(t *testing.T, m *moqtTrack) {
+		m.sendFill(t, makeMoQTObject(5, 0))
+		m.finishTrack(1)
+		time.Sleep(settleDelay)
+		m.viewer.openRequest(makeMoQTFetch("live/x", 2, 3))
+		time.Sleep(settleDelay)
+		expectBrokenPromise(t, len(m.publisher.requests) > 0, "the relay does not ask for the earlier groups")
+	})
+}
+
+func TestSecondGoawayClosesAMoQTSession(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		publisher := startRelay(t, "a").connectMoQT(t, moqt.Draft22)
+		request := publisher.publishNamespace("x")
+		request.sendMessage(moqt.Message{Type: moqt.TypeGoaway})
+		request.sendMessage(moqt.Message{Type: moqt.TypeGoaway})
+		time.Sleep(settleDelay)
+		expectBrokenPromise(t, publisher.Context().Err() != nil, "the session stays open")
+	})
+}
+
+func TestMoQTPublisherThatRefusesTheFillMovesWithoutARestart(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays, hopID := versionMixes["v2"].startRelays(t, "first", "edge", "next"), moqt.Pair{Type: moqt.OptionHopID, Number: 77}
+		linkPath(t, relays...)
+		watcher, first := relays[1].observeAll(), relays[0].connectMoQT(t, moqt.Draft18, hopID)
+		viewer := relays[1].connectMoQT(t, moqt.Draft18)
+		viewer.subscribeVideo("x", moqt.Parameters{})
+		first.publishNamespace("x")
+		first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+		first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+
+		next := relays[2].connectMoQT(t, moqt.Draft18, hopID)
+		next.publishNamespace("x")
+		next.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Parameters: moqt.Parameters{Largest: &moqt.Location{Object: 1}}})
+		next.acceptRequest(moqt.TypeFetch).Refuse(moqt.ErrorNotSupported)
+		next.writeSubgroup(moqt.Subgroup{}, 2, 3, 4)
+		time.Sleep(settleDelay)
+		expectDifference(t, []string{active}, []string{active, ended, active}, watcher.getEvents("x"))
+	})
+}
