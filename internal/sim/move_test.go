@@ -96,9 +96,17 @@ func TestMoveDuringATransitCrashIsNoRestart(t *testing.T) {
 
 // In 253 a standby moves again just after its rank was corrected. In 580, 682 and 1947 its restarted relay has announced it before that.
 // In 1614 that relay lacks the older standby, and in 1634 the highest ID of a standby is at a relay that has exited.
-// In 5621 the winner's origin crashes after the end of the corrected ID.
+// In 5621 the winner's origin crashes after the end of the corrected ID. In 61002955 a standby returns during a failover, so two publishers are reported as outranked.
 func TestRanksThatWereOnceLost(t *testing.T) {
-	for _, seed := range []uint64{253, 580, 682, 1614, 1634, 1947, 5621} {
+	for _, seed := range []uint64{253, 580, 682, 1614, 1634, 1947, 5621, 61002955} {
+		require.Empty(t, Run(withBuild(generateRanks, trace.NewBuild)(seed), Options{}).Violations, "seed %d", seed)
+	}
+}
+
+// In 61001435 an announced standby has moved to a lower ID, whose evidence lags when its previous session closes.
+// In the others a fault follows the end of a newer publication that had vanished 10 s earlier.
+func TestAnnouncedStandbyOutlastsAFault(t *testing.T) {
+	for _, seed := range []uint64{4527, 61001435, 61002152} {
 		require.Empty(t, Run(withBuild(generateRanks, trace.NewBuild)(seed), Options{}).Violations, "seed %d", seed)
 	}
 }

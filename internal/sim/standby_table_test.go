@@ -103,7 +103,7 @@ func generateSlowSubscribers(seed uint64) Schedule {
 
 func TestTablesWithStandbys(t *testing.T) {
 	const count = 4
-	for _, name := range []string{"standby-restarts", "standby-partitions"} {
+	for _, name := range []string{"standby-restarts", "standby-partitions", "slow-subscribers"} {
 		t.Run(name, func(t *testing.T) {
 			assert.Empty(t, runBatch(withBuild(families[name], trace.NewBuild), count, count).failingSeeds)
 		})

@@ -13,7 +13,8 @@ import (
 func isDisplacedElsewhere(current *claims.Publication) bool {
 	endedAt := timing.Never
 	for p := range current.IterateSiblings() {
-		if p.IsEnded() && p.ID > current.ID && !p.WasAnnounced() && !isDemoted(p) {
+		// One that has lingered here for two leases had vanished long before its end.
+		if p.IsEnded() && p.ID > current.ID && !p.WasAnnounced() && !isDemoted(p) && p.GetEndedAt()-p.GetArrivalTime() < 2*timing.Lease {
 			endedAt = max(endedAt, p.GetEndedAt())
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // ReplaceID gives a publication a new ID, because another origin has minted the same one for its name. In a full table it ends.
@@ -57,7 +58,7 @@ func (r *Registry) restoreRanks() {
 		}
 	}
 	for ; len(r.outrankings) > 0; r.outrankings = r.outrankings[1:] {
-		if p := r.publications[r.outrankings[0].id]; p != nil && p.run != 0 && p.applied.state.IsStamped() && !r.hasHigherSession(p) {
+		if p := r.publications[r.outrankings[0].id]; p != nil && p.run != 0 && p.applied.state.IsStamped() && !r.isSurpassed(p) {
 			siblings := append(r.listSiblings(p.id), Record{ID: r.outrankings[0].standbyID})
 			r.continueUnderID(p, r.ids.mintID(siblings, p.session.countStart(r.name)))
 		}
@@ -69,10 +70,12 @@ func (r *Registry) continueUnderID(p *Publication, newID uint64) {
 	r.moveToID(p, newID, runContinued)
 }
 
-// hasHigherSession reports whether the publisher of p has a higher ID in another session. That one needs the rank, because p is about to end.
-func (r *Registry) hasHigherSession(p *Publication) bool {
+// isSurpassed reports whether a higher ID than that of p needs the rank instead: that of its publisher's
+// next session, or that of a newer publisher which has been known for too long to be a returning standby.
+func (r *Registry) isSurpassed(p *Publication) bool {
 	return slices.ContainsFunc(r.listSiblings(p.id), func(sibling Record) bool {
-		return sibling.ID > p.id && sibling.IsLeased && sibling.Run.Continues(p.run)
+		isEstablished := r.clock.Now-max(sibling.ArrivedAt, r.clock.StartedAt) >= 2*timing.Lease
+		return sibling.ID > p.id && sibling.IsLeased && (sibling.Run.Continues(p.run) || isEstablished)
 	})
 }
 
