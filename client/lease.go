@@ -59,6 +59,10 @@ func (v *view) isProvenLocked(name string, next entry) bool {
 // holdStartLocked reports whether a start must wait, and then arranges for its release.
 func (v *view) holdStartLocked(name string, next entry) bool {
 	source := next.source
+	if v.mayBeReturningStandbyLocked(name, next) {
+		source.heldStarts[name] = &heldStart{next}
+		return true
+	}
 	lost, wasLost := v.lostEnds.getValue(publicationKey{name: name})
 	if !wasLost || lost.reporter == source.session {
 		return false
@@ -76,6 +80,14 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 	}
 	source.heldStarts[name] = held
 	return true
+}
+
+// mayBeReturningStandbyLocked reports whether next must wait until the entry of a lost session has expired. A relay
+// that has just restarted announces a standby that returns to it, until it has the publication of the winner.
+func (v *view) mayBeReturningStandbyLocked(name string, next entry) bool {
+	current, isShown := v.entries[name]
+	hasRuns := isShown && current.run != 0 && next.run != 0 && next.source.leases != nil
+	return hasRuns && next.run.IsUnranked() && !current.isSameBroadcast(next) && current.source.session.Context().Err() != nil
 }
 
 // releaseUnleasedStartLocked waits for the only proof that a stream without leases gives: that its relay has neither
@@ -122,7 +134,7 @@ func (v *view) applyLeasesLocked(source *announceStream, leases []moqclient.Leas
 		source.leases[lease.OriginID].applyLease(lease)
 	}
 	for name, held := range source.heldStarts {
-		if v.isProvenLocked(name, held.entry) {
+		if v.isProvenLocked(name, held.entry) && !v.mayBeReturningStandbyLocked(name, held.entry) {
 			v.releaseStartLocked(name, held)
 		}
 	}

@@ -1,0 +1,43 @@
+package faults_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+)
+
+// A Watch and a standby have only one relay, which restarts. The winner is there too and returns before or after the standby, or it is at the neighbor.
+func TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay(t *testing.T) {
+	for _, winnerState := range []string{"first", "second", "remote"} {
+		runVirtualSubtest(t, fmt.Sprint("winner ", winnerState), func(t *testing.T) {
+			neighbor, names := startRelay(t, "neighbor"), generateNames("live", 10)
+			shared := startRelay(t, "shared", "--peer", startPath(t, neighbor.peerAddress, netem.Properties{Delay: 50 * time.Millisecond}).address)
+			shared.waitForLinks(t, 1)
+			properties := netem.Properties{Delay: time.Millisecond}
+			standbyPath, winnerPath := startPath(t, shared.clientAddress, properties), startPath(t, shared.clientAddress, properties)
+			if winnerState == "remote" {
+				winnerPath = startPath(t, neighbor.clientAddress, properties)
+			}
+			require.NoError(t, dialClient(t, standbyPath.address).Publish(nil, names...))
+			time.Sleep(time.Second)
+			require.NoError(t, dialClient(t, winnerPath.address).Publish(nil, names...))
+			time.Sleep(5 * time.Second)
+			recorder := recordWatch(t, dialClient(t, shared.clientAddress), "")
+			recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+
+			delayedPath := map[string]*emulatedPath{"first": standbyPath, "second": winnerPath}[winnerState]
+			if delayedPath != nil {
+				delayedPath.setProperties(netem.Properties{Delay: 75 * time.Millisecond})
+			}
+			shared.stopProcess(t, syscall.SIGKILL)
+			shared.startProcess(t)
+			time.Sleep(2 * maxEndDelay)
+			require.Equal(t, eventCounts{len(names), 0}, recorder.getCounts())
+		})
+	}
+}
