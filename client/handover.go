@@ -12,6 +12,43 @@ import (
 // After a move or a reconnection, an entry belongs to the previous announce stream until the next one repeats it.
 // Nothing marks the end of that initial table, and it can take many seconds.
 
+// catchUp lets the next stream apply the input that a slow handler has held back, before the entries of a previous stream expire.
+// Only progress allows a further delay, so a handler that is always slow does not keep them for good.
+type catchUp struct {
+	hasProgress     bool      // Since endTime was set.
+	slowCallEndTime time.Time // When the handler last returned from a call of inputPause or longer.
+	endTime         time.Time
+}
+
+func (c *catchUp) recordCall(startTime time.Time) {
+	if now := time.Now(); now.Sub(startTime) >= inputPause {
+		c.slowCallEndTime = now
+	}
+}
+
+// getExpiryDelay returns a positive result if no entry may expire yet.
+func (c *catchUp) getExpiryDelay() time.Duration {
+	if endTime := c.slowCallEndTime.Add(inputPause); c.hasProgress && time.Now().Before(endTime) && endTime.After(c.endTime) {
+		c.hasProgress, c.endTime = false, endTime
+	}
+	return time.Until(c.endTime)
+}
+
+func (v *view) recordProgressLocked() { v.progressTime, v.catchUp.hasProgress = time.Now(), true }
+
+// scheduleExpiryCheck calls expireLocked after delay, or once the view has caught up after that.
+func (v *view) scheduleExpiryCheck(delay time.Duration, expireLocked func()) {
+	time.AfterFunc(delay, func() {
+		v.changeEntries(func() {
+			if delay := v.catchUp.getExpiryDelay(); delay > 0 {
+				v.scheduleExpiryCheck(delay, expireLocked)
+			} else {
+				expireLocked()
+			}
+		})
+	})
+}
+
 // isReplaced reports whether the client has a newer session. Such a stream still ends and renews its entries, but starts none.
 func (s *announceStream) isReplaced() bool {
 	select {
@@ -42,7 +79,7 @@ func (v *view) applyReplacedEndLocked(source *announceStream, name string) {
 
 // expireEntry ends name unless another entry has replaced expired.
 func (v *view) expireEntry(name string, expired entry) {
-	v.changeEntries(func() {
+	v.scheduleExpiryCheck(0, func() {
 		if v.entries[name] == expired {
 			v.removeEntryLocked(name, nil)
 		}
@@ -56,21 +93,19 @@ func (v *view) scheduleExpiry(source *announceStream) {
 	if _, wasClosed := errors.AsType[*transport.Error](cause); cause != nil && !wasClosed && v.isWatched && source.leases == nil {
 		deadline = deadline.Add(-silenceDetectionTime) // No lease covers the time for which the relay has been silent.
 	}
-	var expireEntries func()
-	expireEntries = func() {
-		v.changeEntries(func() {
-			if delay := min(time.Until(v.progressTime.Add(reconnectGrace)), time.Until(deadline)); delay > 0 {
-				time.AfterFunc(delay, expireEntries)
-				return
+	var expireEntriesLocked func()
+	expireEntriesLocked = func() {
+		if delay := min(time.Until(v.progressTime.Add(reconnectGrace)), time.Until(deadline)); delay > 0 {
+			v.scheduleExpiryCheck(delay, expireEntriesLocked)
+			return
+		}
+		for name, current := range v.entries {
+			if current.source == source {
+				v.removeEntryLocked(name, nil)
 			}
-			for name, current := range v.entries {
-				if current.source == source {
-					v.removeEntryLocked(name, nil)
-				}
-			}
-		})
+		}
 	}
-	time.AfterFunc(reconnectGrace, expireEntries)
+	v.scheduleExpiryCheck(reconnectGrace, expireEntriesLocked)
 }
 
 // waitForHandover returns once a later session than retiring has had its overlap, and still answers.

@@ -14,7 +14,7 @@ import (
 const (
 	// leaseDuration exceeds the relay's lease, so it ends first only if the relay is silent.
 	leaseDuration = staleLimit - 100*time.Millisecond
-	// inputPause is how long a stream must be idle before a lease expires. Until then
+	// inputPause is how long the leased streams of a session must be idle before a lease expires. Until then
 	// the renewal may be in a backlog, which a large table or a slow handler causes.
 	inputPause = 250 * time.Millisecond
 )
@@ -142,16 +142,18 @@ func (v *view) applyLeasesLocked(source *announceStream, leases []moqclient.Leas
 
 // getHeardAt returns the zero time for an entry without a lease.
 func (s *announceStream) getHeardAt(leased entry) time.Time {
-	if lease := s.leases[leased.originID]; lease != nil {
-		return lease.getHeardAt(leased.publicationID)
+	if lease := s.leases[leased.leaseKey.OriginID]; lease != nil {
+		return lease.getHeardAt(leased.leaseKey.ID)
 	}
 	return time.Time{}
 }
 
 // applyInput is changeEntries for a message of source.
 func (v *view) applyInput(source *announceStream, change func()) {
-	v.deliveryMutex.Lock()
-	defer v.deliveryMutex.Unlock()
+	source.hasWaitingInput.Store(true)
+	v.deliveryMutex.lockMutex()
+	defer v.deliveryMutex.unlockMutex()
+	source.hasWaitingInput.Store(false)
 	v.changeAndDeliver(change)
 	if source.inputTime = time.Now(); source.leaseTimer != nil {
 		source.leaseTimer.Reset(inputPause)
@@ -161,7 +163,12 @@ func (v *view) applyInput(source *announceStream, change func()) {
 // expireLeasesLocked ends the entries of source whose leases have ended, and holds them for a renewal.
 func (v *view) expireLeasesLocked(source *announceStream) {
 	now := time.Now()
-	if now.Sub(source.inputTime) < inputPause { // applyInput has reset the timer.
+	if now.Sub(source.inputTime) < inputPause || source.hasWaitingInput.Load() { // applyInput resets the timer.
+		return
+	}
+	// The streams of other views share the session, so a backlog can give this one a packet only every few seconds.
+	if delay := max(inputPause-now.Sub(source.session.GetLeasedArrivalTime()), v.catchUp.getExpiryDelay()); delay > 0 {
+		source.leaseTimer.Reset(delay)
 		return
 	}
 	hasExpiry, nextExpiry := false, time.Duration(0)

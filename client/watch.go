@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
@@ -65,12 +65,19 @@ type view struct {
 	hasSlowHandler bool // A call of handleEvents has exceeded slowHandlerDuration.
 	// progressTime is when a session last began or took over an entry, plus the time that handleEvents has delayed the input since.
 	progressTime time.Time
+	catchUp      catchUp
 
 	// deliveryMutex orders the batches of events. It is taken before Client.mutex.
-	deliveryMutex sync.Mutex
+	deliveryMutex channelMutex
 	handleEvents  func([]Event)
 	events        []Event
 }
+
+// channelMutex is a mutex of capacity 1 that a handler may hold for long. Unlike a sync.Mutex, it lets virtual time pass meanwhile.
+type channelMutex chan struct{}
+
+func (m channelMutex) lockMutex()   { m <- struct{}{} }
+func (m channelMutex) unlockMutex() { <-m }
 
 // announceStream identifies one announce stream of a view.
 type announceStream struct {
@@ -79,6 +86,8 @@ type announceStream struct {
 	statesRuns    bool // The hop list of an Active is the publication ID, the origin and the run.
 	// reporter is session, or nil for an ID stream: its ends can overtake earlier starts on the session's main stream.
 	reporter *moqclient.Session
+	// hasWaitingInput is set while its reader waits for the view's deliveryMutex.
+	hasWaitingInput atomic.Bool
 
 	// The fields below are guarded by the view's deliveryMutex.
 	heldStarts map[string]*heldStart   // By name.
@@ -94,6 +103,8 @@ type entry struct {
 	run           publisher.Run
 	originID      uint64          // Valid if source has leases.
 	source        *announceStream // The latest stream that announced it.
+	// leaseKey identifies it in the leases of source. An ID stream may have it as another publication of its broadcast.
+	leaseKey v1.OriginAndID
 }
 
 func (s *announceStream) parseEntry(hops []uint64) entry {
@@ -101,7 +112,8 @@ func (s *announceStream) parseEntry(hops []uint64) entry {
 	if copy(fields[:], hops); !s.statesRuns {
 		fields[2] = 0
 	}
-	return entry{publicationID: fields[0], originID: fields[1], run: publisher.Run(fields[2]), source: s}
+	key := v1.OriginAndID{OriginID: fields[1], ID: fields[0]}
+	return entry{publicationID: key.ID, originID: key.OriginID, run: publisher.Run(fields[2]), source: s, leaseKey: key}
 }
 
 // isSameBroadcast reports whether two entries of a name are one publication, or two of a publisher that has moved.
@@ -114,6 +126,7 @@ func (e entry) isSameBroadcast(other entry) bool {
 
 func (c *Client) startViewLocked(prefix string, handleEvents func([]Event)) *view {
 	v := &view{client: c, prefix: prefix, isWatched: handleEvents != nil, entries: map[string]entry{}, referenceCount: 1, handleEvents: handleEvents}
+	v.deliveryMutex = make(channelMutex, 1)
 	v.ctx, v.cancel = context.WithCancelCause(c.ctx)
 	c.views[v] = struct{}{}
 	go v.followAnnouncements()
@@ -134,8 +147,8 @@ func (v *view) releaseReferenceLocked() {
 }
 
 func (v *view) removeHandler() {
-	v.deliveryMutex.Lock()
-	defer v.deliveryMutex.Unlock()
+	v.deliveryMutex.lockMutex()
+	defer v.deliveryMutex.unlockMutex()
 	v.handleEvents = nil
 }
 
@@ -158,7 +171,7 @@ func (v *view) followAnnouncements() {
 		select {
 		case <-sessionChange:
 			v.client.mutex.Lock()
-			v.progressTime = time.Now()
+			v.recordProgressLocked()
 			v.client.mutex.Unlock()
 		case <-retry:
 		case <-v.ctx.Done():
@@ -184,8 +197,8 @@ func (v *view) readStream(source *announceStream) error {
 
 // changeEntries runs change with Client.mutex held, and then delivers the events that it caused.
 func (v *view) changeEntries(change func()) {
-	v.deliveryMutex.Lock()
-	defer v.deliveryMutex.Unlock()
+	v.deliveryMutex.lockMutex()
+	defer v.deliveryMutex.unlockMutex()
 	v.changeAndDeliver(change)
 }
 
@@ -201,6 +214,7 @@ func (v *view) changeAndDeliver(change func()) {
 		timer.Stop()
 		v.client.mutex.Lock()
 		v.progressTime = v.progressTime.Add(time.Since(startTime))
+		v.catchUp.recordCall(startTime)
 		v.client.mutex.Unlock()
 	}
 }
@@ -237,7 +251,7 @@ func (v *view) showEntryLocked(name string, next entry) {
 	var start *Event
 	current, isShown := v.entries[name]
 	if isShown && current.source != next.source {
-		v.progressTime = time.Now()
+		v.recordProgressLocked()
 	}
 	if next.shownID = current.shownID; !isShown || !current.isSameBroadcast(next) {
 		v.removeEntryLocked(name, nil)
@@ -256,8 +270,8 @@ func (v *view) removeEntryLocked(name string, reporter *moqclient.Session) {
 			previous, _ := v.lostEnds.getValue(key)
 			v.lostEnds.setValue(key, lostEnd{reporter, now, max(previous.maxPublicationID, current.publicationID)}, now)
 		}
-		if lease := current.source.leases[current.originID]; lease != nil && reporter != nil {
-			delete(lease.exceptions, current.publicationID) // It does not apply to a later start.
+		if lease := current.source.leases[current.leaseKey.OriginID]; lease != nil && reporter != nil {
+			delete(lease.exceptions, current.leaseKey.ID) // It does not apply to a later start.
 		}
 		delete(v.entries, name)
 		end := Event{Name: name, PublicationID: current.shownID}

@@ -57,10 +57,11 @@ type Session struct {
 	// previousDelivery is closed once the starts of Options.Previous have arrived or timed out. It is nil without that option.
 	previousDelivery <-chan struct{}
 
-	goaway      chan struct{}
-	goawayURL   string
-	goawayOnce  sync.Once
-	hasNoLeases atomic.Bool // The relay has refused a leased announce stream.
+	goaway            chan struct{}
+	goawayURL         string
+	goawayOnce        sync.Once
+	hasNoLeases       atomic.Bool // The relay has refused a leased announce stream.
+	leasedArrivalTime atomic.Pointer[time.Time]
 }
 
 // NewSession starts to serve the streams that the relay opens on session.

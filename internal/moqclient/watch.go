@@ -21,6 +21,9 @@ const (
 	minClockInterval = 500 * time.Millisecond
 	maxClockInterval = 10 * time.Second
 	maxReportLag     = 300 * time.Millisecond
+
+	// minBlockingReadDuration exceeds the time of a read from the stream's buffer.
+	minBlockingReadDuration = time.Millisecond
 )
 
 // ErrNoLeases means that the relay does not know the stream type of WatchLeases.
@@ -64,7 +67,7 @@ func (s *Session) WatchLeases(
 			go sendClockReadings(clockContext, stream, requestTime, clockRequests)
 		}
 		var leases []Lease
-		err := readAnnouncements(stream, applyInput, handleBatch, func(report v1.LeaseReport) {
+		err := readAnnouncements(arrivalRecorder{stream, s}, applyInput, handleBatch, func(report v1.LeaseReport) {
 			reportTime := requestTime.Add(time.Duration(report.ClientMilliseconds) * time.Millisecond)
 			lag := time.Since(reportTime)
 			if lag < 0 || lag > maxReportLag {
@@ -87,6 +90,30 @@ func (s *Session) WatchLeases(
 		}
 		return err
 	})
+}
+
+// arrivalRecorder reads a leased stream.
+type arrivalRecorder struct {
+	stream  io.Reader
+	session *Session
+}
+
+// Read records no data that was already buffered, since that may have arrived long ago.
+func (r arrivalRecorder) Read(buffer []byte) (int, error) {
+	startTime := time.Now()
+	byteCount, err := r.stream.Read(buffer)
+	if now := time.Now(); byteCount > 0 && now.Sub(startTime) >= minBlockingReadDuration {
+		r.session.leasedArrivalTime.Store(&now)
+	}
+	return byteCount, err
+}
+
+// GetLeasedArrivalTime returns when data last arrived on any stream of WatchLeases, or the zero time.
+func (s *Session) GetLeasedArrivalTime() time.Time {
+	if arrivalTime := s.leasedArrivalTime.Load(); arrivalTime != nil {
+		return *arrivalTime
+	}
+	return time.Time{}
 }
 
 // sendClockReadings lets the relay date its reports on the client's clock.

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,11 +11,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
-)
-
-const (
-	// maxExactLeaseCount is the most publications of one origin and stream that get leases of their own for a short lag.
-	maxExactLeaseCount = 256
 )
 
 // clockReadingLimit applies to each stream. The Go client sends at most two readings a second.
@@ -32,6 +26,9 @@ type leaseReporter struct {
 	heardAt map[uint64]timing.Time
 	// aliases has the same for the aliases of each such origin that the stream has used. It is usually nil.
 	aliases map[uint64]map[uint64]timing.Time
+	// unfinishedReports continue in the next outputs.
+	unfinishedReports []originReport
+	moves             *movedBroadcasts // Usually nil.
 	// startLeases must precede the output that is being written, which has a start if hasStart.
 	startLeases []v1.Lease
 	startedIDs  []v1.OriginAndID // They replace its starts if omitsNames.
@@ -93,27 +90,36 @@ func (l *leaseReporter) scheduleEarlyReport(delay time.Duration) {
 
 // appendHopsLocked is the announce.WatcherConfig.AppendHops of sources. It adds the leases that the start of p needs to startLeases.
 func (l *leaseReporter) appendHopsLocked(hops []uint64, p *claims.Publication, sources []*announce.Watcher) []uint64 {
-	now, originID, aliasID := l.relay.node.Table.GetTime(), p.GetOriginID(), getOriginAlias(p)
+	l.hasStart = true
+	l.addStartLeasesLocked(p, p, sources)
+	if report := l.findUnfinishedReport(p.GetOriginID()); report != nil {
+		report.indexes = append(report.indexes, p.Index)
+	}
+	if l.omitsNames {
+		l.listIDsLocked(p, sources)
+	}
+	hops = v1.AppendSubscriberHops(hops, p.ID, nil, 0)[:len(hops)+1] // The publication ID, as an ordinary stream has it.
+	if hops = append(hops, getOriginAlias(p)); l.statesRuns && p.GetRun() != 0 {
+		hops = append(hops, uint64(p.GetRun()))
+	}
+	return hops
+}
+
+// addStartLeasesLocked gives the client a lease for p under the origin and ID of shown, which is p or one that it continues.
+func (l *leaseReporter) addStartLeasesLocked(p, shown *claims.Publication, sources []*announce.Watcher) {
+	now, originID, aliasID, heardAt := l.relay.node.Table.GetTime(), shown.GetOriginID(), getOriginAlias(shown), p.GetHeardAt()
 	reportedAt, isKnown := l.heardAt[originID]
-	if l.hasStart = true; !isKnown {
+	if !isKnown {
 		l.startLeases = l.appendOriginLeasesLocked(l.startLeases, originID, sources, now)
 	}
 	if aliasID != originID {
 		if reportedAt, isKnown = l.aliases[originID][aliasID]; !isKnown {
-			l.startLeases = append(l.startLeases, l.setAliasLeaseLocked(originID, aliasID, p.GetHeardAt(), now))
+			l.startLeases = append(l.startLeases, l.setAliasLeaseLocked(originID, aliasID, heardAt, now))
 		}
 	}
-	if heardAt := p.GetHeardAt(); isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
-		l.startLeases = append(l.startLeases, newLease(aliasID, p.ID, now-heardAt))
+	if isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
+		l.startLeases = append(l.startLeases, newLease(aliasID, shown.ID, now-heardAt))
 	}
-	if l.omitsNames && p.HasUniqueID() {
-		l.startedIDs = append(l.startedIDs, v1.OriginAndID{OriginID: originID, ID: p.ID})
-	}
-	hops = v1.AppendSubscriberHops(hops, p.ID, nil, 0)[:len(hops)+1] // The publication ID, as an ordinary stream has it.
-	if hops = append(hops, aliasID); l.statesRuns && p.GetRun() != 0 {
-		hops = append(hops, uint64(p.GetRun()))
-	}
-	return hops
 }
 
 // addReportsLocked adds the reports to the ANNOUNCE messages that sources have just written to output.
@@ -125,12 +131,10 @@ func (l *leaseReporter) addReportsLocked(output []byte, sources []*announce.Watc
 		output, l.startedIDs = v1.AppendIDLists(removeStarts(output), l.startedIDs), nil
 	}
 	output = slices.Insert(output, 0, v1.AppendLeaseReport(nil, report)...) // A start follows its first lease.
+	l.removeSentMovesLocked(sources)
 	// A lease must not overtake an end that it no longer covers. The ends of all sources precede any start.
-	if l.isReportDue && (isComplete || l.hasStart) {
-		report.Leases, l.isReportDue = r.reports.spareLeases[:0], false
-		for originID := range l.heardAt {
-			report.Leases = l.appendOriginLeasesLocked(report.Leases, originID, sources, now)
-		}
+	if (l.isReportDue || len(l.unfinishedReports) > 0) && (isComplete || l.hasStart) {
+		report.Leases = l.appendDueLeasesLocked(r.reports.spareLeases[:0], sources, now)
 		output, r.reports.spareLeases = v1.AppendLeaseReport(output, report), report.Leases
 		if delay := getDelayToLeaseEnd(report.Leases); delay < reportInterval {
 			l.scheduleEarlyReport(delay)
@@ -152,49 +156,6 @@ func removeStarts(output []byte) []byte {
 		output = output[byteCount:]
 	}
 	return ends
-}
-
-// appendOriginLeasesLocked appends the leases of the started publications that lag behind their origin,
-// and then the origin's. It forgets an origin that has no announced broadcast.
-func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uint64, sources []*announce.Watcher, now timing.Time) []v1.Lease {
-	evidence := l.relay.node.Table.GetOriginLease(originID)
-	if evidence == nil {
-		delete(l.heardAt, originID)
-		delete(l.aliases, originID)
-		return leases
-	}
-	heardAt, isFresh, maxCount := evidence.HeardAt, now-evidence.HeardAt < timing.FreshAge, math.MaxInt
-	if isFresh {
-		maxCount = maxExactLeaseCount + 1
-	}
-	lagging := listStartedLeases(sources, &evidence.Lagging, maxCount, now)
-	if len(lagging) == maxCount { // A slow publisher can lag for as long as it is connected.
-		heardAt, lagging = heardAt-timing.SlowPublisherLag, listStartedLeases(sources, &evidence.Late, math.MaxInt, now)
-	}
-	originLease := newLease(originID, 0, now-heardAt)
-	for _, lease := range lagging {
-		// After the loss of a route, a publication can have better evidence than its origin.
-		if lease.AgeMilliseconds > originLease.AgeMilliseconds || lease.AgeMilliseconds < originLease.AgeMilliseconds && !isFresh {
-			leases = append(leases, lease)
-		}
-	}
-	for aliasID := range l.aliases[originID] {
-		leases = append(leases, l.setAliasLeaseLocked(originID, aliasID, heardAt, now))
-	}
-	l.heardAt[originID] = heardAt
-	return append(leases, originLease)
-}
-
-// listStartedLeases returns the leases of at most maxCount members of set that sources have started.
-func listStartedLeases(sources []*announce.Watcher, set *claims.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
-	for _, source := range sources {
-		for p := range source.IterateStarted(set) {
-			if leases = append(leases, newLease(getOriginAlias(p), p.ID, now-p.GetHeardAt())); len(leases) == maxCount {
-				return leases
-			}
-		}
-	}
-	return leases
 }
 
 // getDelayToLeaseEnd returns when the relay will have either renewed or ended the oldest of leases.

@@ -125,7 +125,9 @@ func (w *announceWriter) handleEndLocked(err error) {
 func (w *announceWriter) addWatchersLocked(prefixes []string) {
 	r := w.client.relay
 	appendHops := w.appendHops
+	var handleMove func(previous, next *claims.Publication)
 	if w.leases != nil {
+		handleMove = w.leases.addMoveLocked
 		appendHops = func(hops []uint64, p *claims.Publication) []uint64 {
 			return w.leases.appendHopsLocked(hops, p, w.sources)
 		}
@@ -138,7 +140,7 @@ func (w *announceWriter) addWatchersLocked(prefixes []string) {
 		}
 		watcher := r.node.Announcer.AddWatcher(announce.WatcherConfig{
 			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: w.ExcludeHop, Encoder: encoder,
-			RepeatsStarts: w.leases != nil, AppendHops: appendHops, Wake: w.startWritingLocked,
+			RepeatsStarts: w.leases != nil, HandleMove: handleMove, AppendHops: appendHops, Wake: w.startWritingLocked,
 		})
 		w.sources, w.client.watchers = append(w.sources, watcher), append(w.client.watchers, watcher)
 	}

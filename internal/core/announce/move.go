@@ -12,6 +12,9 @@ func isSameRun(a, b *claims.Publication) bool {
 	return a.ID != b.ID && a.GetRun().Continues(b.GetRun())
 }
 
+// IsSameBroadcast reports whether one of two publications of a name can replace the other without an end.
+func IsSameBroadcast(a, b *claims.Publication) bool { return a.ID == b.ID || isSameRun(a, b) }
+
 // continueOrHide returns the publication that subscribers see in place of current without an event, or nil if the broadcast has ended.
 func (a *Announcer) continueOrHide(current *claims.Publication) *claims.Publication {
 	isLost := current.IsEnded() || a.hasLeaseExpired(current) || current.IsReplacedAtBorders()

@@ -16,6 +16,8 @@ type WatcherConfig struct {
 	ExcludeHop uint64 // Broadcasts whose hop list has this ID are not started. Zero for none.
 	// RepeatsStarts asks for another Active, without an Ended, when a twin from another origin continues a broadcast.
 	RepeatsStarts bool
+	// HandleMove, if not nil, is called when next continues a started broadcast.
+	HandleMove func(previous, next *claims.Publication)
 	// AppendHops, if not nil, supplies the hop list of each start, for which HasStarted holds by then.
 	AppendHops func(hops []uint64, p *claims.Publication) []uint64
 	// Encoder is V1Encoder{} if it is nil.
@@ -162,6 +164,9 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 func (w *Watcher) HasQueuedStarts() bool {
 	return len(w.starts) > 0 || w.IsScanning() && !w.isAwaitingSort
 }
+
+// HasUnsentStarts reports whether a start or its repetition is queued or held.
+func (w *Watcher) HasUnsentStarts() bool { return w.queued.memberCount > 0 }
 
 // IsScanning reports whether the watcher has yet to visit the table, or a part of it.
 func (w *Watcher) IsScanning() bool { return w.isScanning || w.isScanDue }

@@ -128,7 +128,9 @@ func (s *watchers) replaceInWatchers(p, twin *claims.Publication) {
 			isStarted := w.active.removeIndex(p.Index)
 			if isStarted {
 				group.encoder.MoveIndex(p.Index, twin.Index)
-				w.active.addIndex(twin.Index)
+				if w.active.addIndex(twin.Index); w.config.HandleMove != nil {
+					w.config.HandleMove(p, twin)
+				}
 			}
 			if !isStarted || w.config.RepeatsStarts {
 				w.queueStart(twin.Index)

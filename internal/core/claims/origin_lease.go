@@ -14,7 +14,25 @@ type OriginLease struct {
 	HeardAt timing.Time
 	// Lagging has those that HeardAt does not cover, and Late those that it does not cover less timing.SlowPublisherLag.
 	Lagging, Late PublicationSet
-	computedAt    timing.Time
+	// MinFreshHeardAt covers all publications whose evidence is fresh. HasStale is set if Late has any other.
+	MinFreshHeardAt timing.Time
+	HasStale        bool
+	computedAt      timing.Time
+}
+
+// CollectLagging returns the publications that heardAt does not cover. It visits all of the origin's.
+func (l *OriginLease) CollectLagging(heardAt timing.Time) *PublicationSet {
+	set := &PublicationSet{}
+	set.collectMembers(l.Lagging.origin, heardAt)
+	return set
+}
+
+func (l *OriginLease) recordLate(p *Publication) {
+	if heardAt := p.GetHeardAt(); l.computedAt-heardAt < timing.FreshAge {
+		l.MinFreshHeardAt = min(l.MinFreshHeardAt, heardAt)
+	} else {
+		l.HasStale = true
+	}
 }
 
 // PublicationSet is the announced publications of one origin whose cohorts have no evidence from a time or later.
@@ -75,7 +93,9 @@ func (o *origin) addToLease(p *Publication) {
 		l.computedAt = timing.Never
 	default:
 		l.Lagging.addIfMember(p)
-		l.Late.addIfMember(p)
+		if l.Late.addIfMember(p); l.Late.HasPublication(p) {
+			l.recordLate(p)
+		}
 	}
 }
 
@@ -99,5 +119,9 @@ func (t *Table) GetOriginLease(originID uint64) *OriginLease {
 	}
 	l.Lagging.collectMembers(o, l.HeardAt)
 	l.Late.collectMembers(o, l.HeardAt-timing.SlowPublisherLag)
+	l.MinFreshHeardAt, l.HasStale = l.HeardAt-timing.SlowPublisherLag, false
+	for p := range l.Late.IteratePublications() {
+		l.recordLate(p)
+	}
 	return l
 }
