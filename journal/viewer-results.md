@@ -44,3 +44,20 @@ With pauses and refusals, 58 of the first 100,000 schedules had a violation. The
 | A writer that had evicted the due group answered with the one before its oldest. A cache still had that one, so the result was complete. | It answers 0. |
 | A muted log interrupted its successor again and again, because a slow handler never finished the replay. | No object interrupts twice. |
 | A failure settled the muted logs before it, which gave avoidable errors. | Its result overtakes theirs instead. |
+
+## Cost
+
+Three alternating runs of each, against d9f5f8de on four cores of a shared host. They include the other changes to the frame path of that day.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `bench edge small`, µs per frame | 31.5 (29.8-32.5) | 30.2 (29.5-31.1) |
+| `bench edge video`, µs per frame | 71.3 (68.7-84.8) | 76.1 (74.6-79.6) |
+| `BenchmarkFanOut`, 1 viewer, ns per viewer and frame | 740 (720-783) | 778 (705-837) |
+| The same with 10,000 viewers | 471 (459-496) | 494 (470-551) |
+| `BenchmarkJoinAndLeave` beside 10,000 viewers, µs | 23.7 (23.3-27.9) | 34.5 (27.4-37.3) |
+
+## Left open
+
+A viewer whose name stays announced cannot tell a stalled route from an idle track. A query for the head every 15 s would show it,
+but 2 million idle subscriptions would send 133,000 queries a second towards their publishers. It was not built. The result is true once the name ends.

@@ -104,7 +104,7 @@ func (c *cursor) discardSuccessors() {
 		// It owes the result of an announcement from before the completed log, or the rest of a log that the consumer has begun.
 		successor.stopFollowing()
 		if successor.precedesCompletion = hasOvertaken; !isCompleted && !hasOvertaken {
-			successor.isMuted = true
+			successor.isMuted, successor.mayInterrupt = true, v.config.OutlastsAnnouncement
 			successor.events = slices.DeleteFunc(successor.events, func(event Event) bool { return event.Kind == EventStart })
 		}
 		v.cursors = slices.Insert(removeElement(v.cursors, successor), slices.Index(v.cursors, c), successor)

@@ -147,3 +147,21 @@ func TestPublicationThatReturnsAfterADepartureIsAskedForItsNextLog(t *testing.T)
 	p.advanceTime(RetryInterval)
 	require.Equal(t, 1, returned.logCount)
 }
+
+func TestLogThatIsAnnouncedAgainBeforeACompletionPassesItsRest(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.peerLink.remote.holdsRecords = true
+	p.publisher.writeGroups(3, 1)
+	successor := p.startSuccessor()
+	successor.link.isBlocked = true
+	successor.writeGroups(1, 1)
+	successor.End(EndCompleted, 0)
+	p.viewer.SetAnnounced(p.publisher.publication)
+	p.runUntilIdle()
+	successor.link.isBlocked = false
+	p.runUntilIdle()
+	p.peerLink.remote.holdsRecords = false
+	p.advanceTime(RetryInterval)
+	require.Equal(t, 2*4, p.viewer.countNewObjects())
+	require.Equal(t, []Result{ResultComplete, ResultComplete}, p.viewer.getReception().results)
+}

@@ -250,6 +250,7 @@ func (v *viewer) classifyError(l *writtenLog, o *observation, lacked []writtenOb
 		w.report.counts["errors past retention"]++
 	case o.wasOvertaken || v.lastStartedLog != l.ID:
 		w.report.counts["errors behind a successor"]++
+		w.checkProperty(isSlow || !w.class.runsSubscribe, violationAvoidableError, "a call has an error behind a successor, although a copy exists")
 	case w.findPublication(o.outcome.Publication).isCutOff:
 		w.report.counts["errors after a cut during a drain"]++
 	case w.hasUnpropagatedMove(l.publisher):
