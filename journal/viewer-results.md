@@ -43,6 +43,8 @@ With pauses and refusals, 58 of the first 100,000 schedules had a violation. The
 | Only stopped logs were linked, so a completed one was missed. | A log names any predecessor. |
 | A writer that had evicted the due group answered with the one before its oldest. A cache still had that one, so the result was complete. | It answers 0. |
 | A muted log interrupted its successor again and again, because a slow handler never finished the replay. | No object interrupts twice. |
+| The question for a previous log that had expired stayed unanswered once its publisher had exited, which gave an error. | The origin refuses it. |
+| A stopped log asked for its successor although a later cursor was reading that, and got the one after it. | It does not ask. |
 | A failure settled the muted logs before it, which gave avoidable errors. | Its result overtakes theirs instead. |
 
 ## Cost

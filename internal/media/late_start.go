@@ -68,7 +68,15 @@ func (c *cursor) makeStartQuery() Query {
 	return Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID, ResumeGroup: offset + 1}
 }
 
-// asksForStart reports whether q is a result of makeStartQuery.
+// makePreviousLogQuery names an age that any copy of the log can answer for. Unlike a
+// query for the head of a log that is being read, it is refused by an origin that has none left.
+func (c *cursor) makePreviousLogQuery() Query {
+	question := c.question
+	question.ResumeGroup = MaxNumber
+	return question
+}
+
+// asksForStart reports whether q is a result of makeStartQuery or makePreviousLogQuery.
 func (q Query) asksForStart() bool { return q.Kind == QueryHead && q.ResumeGroup > 0 }
 
 // findStartGroup returns the Answer.StartGroup for question from the times at which the groups arrived here, or 0 if they do not show it.

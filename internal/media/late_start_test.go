@@ -213,3 +213,17 @@ func TestLateAnswerAfterThePublishersExitFindsItsStart(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestOriginStatesThatThePreviousLogOfAPublisherThatHasExitedHasExpired(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.End(EndCompleted, 0)
+	p.advanceTime(3 * Retention)
+	v := p.addBlockedViewer()
+	p.advanceTime(RetryInterval)
+	p.addEdgeViewer(ViewerConfig{})
+	p.publisher.writeGroups(1, 1)
+	p.publisher.completeAndExit(p.origin)
+	v.link.isBlocked = false
+	p.advanceTime(RetryInterval)
+	require.Equal(t, makeReception(2, ResultComplete), v.getReception())
+}

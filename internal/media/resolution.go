@@ -15,6 +15,8 @@ func (c *cursor) reviewResolution() {
 	case !t.isDue(c.retryTime):
 	case c.awaitsLateStart():
 		t.awaitReply(&c.waiter, c.makeStartQuery())
+	case c.seeksPreviousLog():
+		t.awaitReply(&c.waiter, c.makePreviousLogQuery())
 	case !c.awaitsPredecessor():
 		t.awaitReply(&c.waiter, c.question)
 	}
@@ -106,6 +108,10 @@ func (c *cursor) startProgress(r *replica) *progress {
 	}
 	c.finishEarlierLogs(r)
 	c.findPreviousLog(r)
+	for _, earlier := range c.viewer.cursors[:slices.Index(c.viewer.cursors, c)] {
+		// Its own query for the next log could find a later one, which would then precede r.
+		earlier.hasSuccessor = earlier.hasSuccessor || earlier.state == cursorReading && earlier.header.ID == r.header.Previous
+	}
 	p := c.viewer.addProgress(r, c.question.ResumeGroup)
 	if p.waitStartTime = c.dueTime; needsLateStart {
 		c.applyLateStart(p)

@@ -17,6 +17,7 @@ type subscribeCall struct {
 	viewer         *viewer
 	tracker        *outcome.Tracker
 	reviewNumber   int // Only the latest review is due.
+	reviewTime     timing.Time
 	endTime        timing.Time
 	absentDuration time.Duration
 	// hasOpenLoss is set if the latest event is the refusal of a log, or a result with a loss that states no departure.
@@ -73,7 +74,7 @@ func (c *subscribeCall) ReportResult(result *media.Event) {
 }
 
 func (c *subscribeCall) ScheduleReview(delay time.Duration) {
-	c.reviewNumber++
+	c.reviewNumber, c.reviewTime = c.reviewNumber+1, c.viewer.world.now+delay
 	v, number := c.viewer, c.reviewNumber
 	v.world.runAfter(delay, func() {
 		if v.viewer != nil && number == c.reviewNumber {
@@ -88,9 +89,9 @@ func (c *subscribeCall) handleEvent(event *media.Event) {
 	c.handleFinalEvent(c.tracker.HandleEvent(event))
 }
 
-// owesError reports whether the call must not wait for good. c may be nil.
+// owesError reports whether the call must not wait for good, or has yet to review a refusal. c may be nil.
 func (c *subscribeCall) owesError() bool {
-	return c != nil && c.hasOpenLoss && c.viewer.announced.ID == 0
+	return c != nil && (c.hasOpenLoss || c.viewer.world.now <= c.reviewTime) && c.viewer.announced.ID == 0
 }
 
 // handleFinalEvent checks a call that returns nil against all that was written. final may be nil.
@@ -140,7 +141,7 @@ func TestSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
 // a late answer with several completed logs, or after one whose start the publisher had evicted.
 func TestRecordedSchedulesOfSubscribeCalls(t *testing.T) {
 	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
-	for _, seed := range []uint64{3069965, 3070298, 3094210, 3100758, 3101427} {
+	for _, seed := range []uint64{3069965, 3070298, 3094210, 3100758, 3101427, 10176569} {
 		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
 	}
 }
