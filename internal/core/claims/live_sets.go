@@ -6,6 +6,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 )
@@ -36,6 +37,9 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 		o.recordMemberAge(set, math.MaxUint64) // The IDs of a proxy set have no order.
 		o.handleProxyMemberChange(set, member)
 		return
+	case publisher.IsMoveMark(member.ID):
+		t.setMoveMark(set, publisher.MoveMark(member.ID), member.State != lease.Left)
+		return
 	case member.State == lease.Left && !mutation.IsActive(mutation.End):
 		if member.Handle != 0 && set.OriginID != t.config.RelayID {
 			t.departures = append(t.departures, t.getByHandle(member.Handle))
@@ -56,7 +60,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 }
 
 func (o *origin) reportMemberChange(p *Publication) {
-	if o.requestReview(); p.cancelWait() {
+	if o.requestReview(); p.cancelWait() || p.IsAnnounced() && p.HasSiblings() && p.IsSilent() { // Another of its run may continue it.
 		o.table.reportChange(p)
 	}
 }
@@ -150,6 +154,8 @@ func (t leaseListener) HandleRemovedSet(set *lease.Set) {
 	for _, member := range set.ListMembers() {
 		if member.Handle != 0 {
 			o.unlinkMember(&member)
+		} else if !set.IsProxy && publisher.IsMoveMark(member.ID) {
+			t.setMoveMark(set, publisher.MoveMark(member.ID), false)
 		}
 	}
 }

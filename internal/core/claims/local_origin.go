@@ -121,10 +121,14 @@ func (o localTable) SetState(id uint64, state lease.State, isClaimed bool) {
 }
 
 func (o localTable) SetUnconfirmed(id uint64, isUnconfirmed bool) {
-	if isUnconfirmed {
-		o.table.Leases.SetLocalState(getMarkID(id), lease.Silent)
+	o.setMark(getMarkID(id), isUnconfirmed)
+}
+
+func (o localTable) setMark(markID uint64, isPresent bool) {
+	if isPresent {
+		o.table.Leases.SetLocalState(markID, lease.Silent)
 	} else {
-		o.table.Leases.SetLocalState(getMarkID(id), lease.Left)
+		o.table.Leases.SetLocalState(markID, lease.Left)
 	}
 }
 

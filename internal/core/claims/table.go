@@ -74,6 +74,7 @@ type Table struct {
 	localState
 	drainState
 	changeBatch
+	moveMarks       moveMarks
 	defaultSupplier defaultSupplier
 	vouchedOrigins  []*origin
 

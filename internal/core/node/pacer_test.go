@@ -30,7 +30,7 @@ func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
 			other.Publish("live")
 			other.GetEndpoint(edge).IsCut = true
 		}, true},
-		"draining origin": {func(_, other, _ *nodetest.Relay) { // The table may be that of its publishers' moves.
+		"draining origin": {func(_, other, _ *nodetest.Relay) {
 			other.Publish(nodetest.GenerateNames(0, 2000)...)
 			other.Table.HandOverRoutes()
 			other.IsSilent = true
@@ -79,7 +79,7 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 		if m.AdvanceTime(nodetest.Step); standby.GetLeaseExpiry() <= m.Now+horizon {
 			nearCount++
 		}
-		hasExpiry, _, _ := edge.Table.FindExpiries(m.Now + horizon)
+		hasExpiry, _ := edge.Table.FindExpiries(m.Now + horizon)
 		require.False(t, hasExpiry)
 	}
 	require.Positive(t, nearCount)

@@ -10,6 +10,7 @@ import (
 
 // An end travels in the live set, and can outrun the claim of its successor. Subscribers would then see
 // a standby or a gap in between. Such a publication is only silent until that claim has arrived everywhere.
+// move.go has the same for a successor at any origin that continues it.
 
 // deferredEnd is a publication that its client has ended and the table has not.
 type deferredEnd struct {
@@ -25,11 +26,15 @@ type deferredEnds struct {
 func (s *Session) endID(id uint64, applied tableState) {
 	r := s.registry
 	r.formerOwners[id] = s.config.Owner
+	startedAt := r.publications[id].startedAt
 	delete(r.publications, id)
-	if r.needsDeferral(id) {
+	switch r.replaceMoveMark(applied.moveMark, 0); {
+	case r.deferMovedEnd(id, startedAt):
+		r.table.SetState(id, lease.Silent, false)
+	case r.needsDeferral(id):
 		r.table.SetState(id, lease.Silent, false)
 		r.deferredIDs[id], r.deferredOrder = struct{}{}, append(r.deferredOrder, deferredEnd{id, r.clock.Now})
-	} else {
+	default:
 		r.table.EndPublication(id)
 		r.endDeferredSiblings(id)
 	}

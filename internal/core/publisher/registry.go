@@ -29,6 +29,8 @@ type Registry struct {
 	rankCorrections []rankCorrection
 	oldGates        gateArchive
 	deferredEnds
+	recentMoves
+	movedEnds
 
 	stampedAt    timing.Time // The heardAt of the last stamp.
 	isStampDue   bool
@@ -44,6 +46,7 @@ func NewRegistry(table Table, clock *timing.Clock, wallClockAtZero time.Time, ra
 		table: table, clock: clock, ids: newIDSequence(table, clock, wallClockAtZero, random),
 		publications: map[uint64]*Publication{}, formerOwners: map[uint64]any{},
 		oldGates: gateArchive{seed: maphash.MakeSeed()}, stampedAt: timing.Never,
+		recentMoves:  recentMoves{markCounts: map[MoveMark]int{}},
 		deferredEnds: deferredEnds{deferredIDs: map[uint64]struct{}{}},
 	}
 }
@@ -81,12 +84,13 @@ func (r *Registry) CloseSessions() {
 
 // NeedsReview reports whether Review has work.
 func (r *Registry) NeedsReview() bool {
-	return len(r.dueSessions)+len(r.outrankings)+len(r.rankCorrections) > 0 || r.isStampDue
+	return len(r.dueSessions)+len(r.removedMarks)+len(r.outrankings)+len(r.rankCorrections) > 0 || r.isStampDue
 }
 
 // Review applies the changes of state to the table, and sends the requests and the stamp that are due. It must precede any output to a peer.
 func (r *Registry) Review() {
 	r.restoreRanks()
+	r.applyMovedEnds()
 	for len(r.dueSessions) > 0 { // A change of the table can make another session due.
 		due := r.dueSessions
 		r.dueSessions = nil
@@ -107,6 +111,7 @@ func (r *Registry) Tick(isOverloaded bool) {
 		return !s.isListed
 	})
 	r.applyTimeouts()
+	r.expireMoveMarks()
 	r.applyDeferredEnds()
 	r.Review()
 	r.oldGates.expireGates(r.clock.Now)

@@ -57,6 +57,8 @@ type Publication struct {
 	hopID     uint64
 	run       Run
 	startedAt timing.Time
+	movedAt   timing.Time // The start, if it has had a moveMark.
+	moveMark  MoveMark
 	position  int // In session.publications.
 	status    status
 	// slowUntil is the evidence from which a publication in statusWithheld is no longer lease.Slow.
@@ -80,6 +82,7 @@ type Publication struct {
 type tableState struct {
 	state                    lease.State
 	isClaimed, isUnconfirmed bool
+	moveMark                 MoveMark
 }
 
 // OpenSession registers a session.
@@ -123,7 +126,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	if !s.isListed {
 		s.isListed, r.sessions = true, append(r.sessions, s)
 	}
-	if isGated {
+	if p.beginMove(name, continuedID); isGated {
 		p.applyGate(statusWithheld)
 	}
 	p.applyState()
@@ -176,6 +179,8 @@ func (s *Session) endPublication(p *Publication) {
 func (p *Publication) applyState() {
 	table, previous := p.session.registry.table, p.applied
 	p.applied = p.computeState()
+	p.applied.moveMark = p.getMoveMark(p.applied)
+	p.session.registry.replaceMoveMark(previous.moveMark, p.applied.moveMark)
 	if p.applied.isUnconfirmed != previous.isUnconfirmed {
 		table.SetUnconfirmed(p.id, p.applied.isUnconfirmed)
 	}

@@ -21,6 +21,12 @@ type Table interface {
 	SetState(id uint64, state lease.State, isClaimed bool)
 	// SetUnconfirmed says whether stamps only renew the publication's lease, and pass no gate at any relay.
 	SetUnconfirmed(id uint64, isUnconfirmed bool)
+	// SetMoveMark adds mark to the live set, or removes it.
+	SetMoveMark(mark MoveMark, isPresent bool)
+	// HasMoveMark reports whether a live set with a lease has gained mark after startedAt. An earlier one belongs to a predecessor.
+	HasMoveMark(mark MoveMark, startedAt timing.Time) bool
+	// FindMoveMark returns the mark of the publication's name and run if HasMoveMark holds for it and the publication may stay silent instead of ending. Otherwise it returns 0.
+	FindMoveMark(id uint64, startedAt timing.Time) MoveMark
 	EndPublication(id uint64)
 	// SendStamp declares that each publication's client was heard at heardAt or later, less the lag of its state.
 	SendStamp(heardAt timing.Time)

@@ -102,7 +102,7 @@ func (r *Relay) PauseProcess(duration time.Duration) {
 	m.Relays = slices.DeleteFunc(slices.Clone(all), func(other *Relay) bool { return other == r })
 	m.AdvanceTime(duration - Step)
 	m.Relays = all
-	m.advanceStep()
+	m.AdvanceStep()
 }
 
 // AddSecondProcess starts another relay with the ID of r.
@@ -136,11 +136,12 @@ func (m *Mesh) RunUntilIdle() {
 func (m *Mesh) AdvanceTime(duration time.Duration) {
 	m.RunUntilIdle()
 	for range duration / Step {
-		m.advanceStep()
+		m.AdvanceStep()
 	}
 }
 
-func (m *Mesh) advanceStep() {
+// AdvanceStep advances the time by Step from Now, and then runs the mesh.
+func (m *Mesh) AdvanceStep() {
 	m.Now += Step
 	for _, r := range m.Relays {
 		r.Advance(m.Now)

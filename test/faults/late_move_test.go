@@ -1,0 +1,50 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+)
+
+// The claims of the moves need about 10 s on the link from the next origin.
+func TestMovesWhoseClaimsOutlastTheLeaseEndNothing(t *testing.T) {
+	for name, signal := range map[string]syscall.Signal{"crash": syscall.SIGKILL, "drain": syscall.SIGTERM} {
+		runVirtualSubtest(t, name, func(t *testing.T) {
+			edge, names := startRelay(t, "edge"), generateNames("live", 2500)
+			for index := range names {
+				names[index] += strings.Repeat("x", 500) // A link would compress a common prefix.
+			}
+			origin := startRelay(t, "origin", "--peer", edge.peerAddress)
+			next := startRelay(t, "next", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 10 * time.Millisecond, MbitPerSecond: 1}).address)
+			edge.waitForLinks(t, 2)
+			publisher := dialClient(t, origin.clientAddress, next.clientAddress)
+			require.NoError(t, publisher.Publish(nil, names...))
+			recorders := []*eventRecorder{recordWatch(t, dialClient(t, edge.clientAddress), ""), recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))}
+			var idleRecorders []*eventRecorder // A Watch applies its own lease only while its stream is idle.
+			for index := 0; index < len(names); index += 250 {
+				idleRecorders = append(idleRecorders, recordWatch(t, dialClient(t, edge.clientAddress), names[index]))
+			}
+			recordAnnouncements(t, dialSession(t, next.clientAddress, nil)).waitForCounts(t, eventCounts{startCount: len(names)}, setupTimeout)
+
+			origin.stopProcess(t, signal)
+			time.Sleep(30 * time.Second)
+			for _, recorder := range recorders {
+				require.Equal(t, eventCounts{startCount: len(names)}, recorder.getCounts())
+			}
+			for _, recorder := range idleRecorders {
+				require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
+			}
+			publisher.Unpublish(names...)
+			for _, recorder := range recorders {
+				recorder.waitForCounts(t, eventCounts{len(names), len(names)}, maxEndDelay)
+			}
+		})
+	}
+}
