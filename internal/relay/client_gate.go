@@ -147,10 +147,10 @@ func (g *clientGate) handleQuery(query media.Query) bool {
 func (g *clientGate) applyQuery(query media.Query) {
 	name, isAny := query.Track.Broadcast, query.Publication.ID == media.AnyPublication.ID
 	query.Publication, query.Via = g.hub.router.resolvePublication(name, query.Publication), g.hub.router.resolvePublication(name, query.Via)
-	if query.Kind == media.QueryCurrent && lite.FollowsMove(query) && !g.hub.node.HasReachedGroup(query.Track, query.Log, query.ResumeGroup) {
+	if lite.FollowsMove(query) && !g.hub.node.HasReachedGroup(query.Track, query.Log, query.ResumeGroup) {
 		query.Log = 0 // A client's statement alone must not restart a broadcast.
 	}
-	if query.ResumeDigest = 0; query.Kind == media.QueryCurrent && lite.FollowsMove(query) {
+	if query.ResumeDigest = 0; lite.FollowsMove(query) {
 		query.ResumeDigest = g.hub.node.ComputeResumeDigest(query.Track, query.Log, query.ResumeGroup)
 	}
 	if isAny && query.Publication.ID == 0 {

@@ -19,7 +19,7 @@ type move struct {
 }
 
 func makeMove(demand media.Demand) move {
-	if query := (media.Query{Log: demand.Log, ResumeGroup: demand.ResumeGroup, ResumeDigest: demand.ResumeDigest}); lite.FollowsMove(query) {
+	if query := (media.Query{Kind: media.QueryCurrent, Log: demand.Log, ResumeGroup: demand.ResumeGroup, ResumeDigest: demand.ResumeDigest}); lite.FollowsMove(query) {
 		return move{query: query}
 	}
 	return move{}

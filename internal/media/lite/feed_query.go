@@ -84,7 +84,7 @@ func (f *feed) reviewQueries() {
 
 // FollowsMove reports whether query states a group that a plain publisher has sent to its previous origin.
 func FollowsMove(query media.Query) bool {
-	return query.Log >= minUnverifiedLogID && query.ResumeGroup > 0
+	return query.Kind == media.QueryCurrent && query.Log >= minUnverifiedLogID && query.ResumeGroup > 0
 }
 
 // reviewRestart takes a publisher whose groups stay below those before its move for a new run. Otherwise its previous path was only faster.
