@@ -80,6 +80,7 @@ type Client struct {
 	addresses *addressList
 	publisher *moqclient.Publisher
 	refusals  chan error
+	silences  chan *silence // From watchSilence to monitorSession.
 
 	connectionClock connectionClock
 
@@ -138,7 +139,7 @@ func (o Options) getDialOptions() clientquic.DialOptions {
 }
 
 func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
-	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout, OffersExtensions: true}
+	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: transportIdleTimeout, OffersExtensions: true}
 }
 
 func startClient(ctx context.Context, dialers []dialer, redirect redirector, logger *slog.Logger) (*Client, error) {
@@ -147,6 +148,7 @@ func startClient(ctx context.Context, dialers []dialer, redirect redirector, log
 		addresses:     newAddressList(dialers, redirect),
 		publisher:     moqclient.NewPublisher(),
 		refusals:      make(chan error, maxUnreadRefusals),
+		silences:      make(chan *silence),
 		sessionChange: make(chan struct{}),
 		views:         map[*view]struct{}{},
 		followedNames: map[string]*followedName{},
@@ -186,10 +188,18 @@ func (c *Client) startSession(connection transport.Session) *moqclient.Session {
 	if c.session != nil {
 		c.replacementTime = time.Now()
 	}
-	session := moqclient.NewSession(connection, options)
+	session := c.newSession(connection, options)
 	c.connectionClock.addSession(session.Context())
 	close(c.sessionChange)
 	c.session, c.sessionChange = session, make(chan struct{})
+	return session
+}
+
+func (c *Client) newSession(connection transport.Session, options moqclient.Options) *moqclient.Session {
+	session := moqclient.NewSession(connection, options)
+	if abandoner, canAbandon := connection.(clientquic.Abandoner); canAbandon {
+		go c.watchSilence(session, abandoner)
+	}
 	return session
 }
 
@@ -202,25 +212,36 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session) {
 	for session != nil {
-		connectTime := time.Now()
-		if next := c.monitorSession(session); next != nil {
-			session = c.startSessionUnlessStopped(next)
-			continue
-		}
-		if time.Since(connectTime) > maxRetryDelay {
-			c.addresses.resetDelays()
-		}
-		c.addresses.setDestination(session.GetGoawayURL())
-		next, err := c.moveSession(session)
-		if err != nil && c.ctx.Err() == nil {
-			next, err = c.reconnectSession(session)
-		}
+		next, err := c.waitForNextSession(session)
 		if err != nil {
 			c.cancel(err)
 			return
 		}
-		session = c.startSessionUnlessStopped(next)
+		if next != nil {
+			session = c.startSessionUnlessStopped(next)
+		}
 	}
+}
+
+// waitForNextSession returns nil if current has only been silent for a while.
+func (c *Client) waitForNextSession(current *moqclient.Session) (transport.Session, error) {
+	startTime := time.Now()
+	next, reported := c.monitorSession(current)
+	if next != nil {
+		return next, nil
+	}
+	if time.Since(startTime) > maxRetryDelay {
+		c.addresses.resetDelays()
+	}
+	if reported != nil {
+		return c.replaceSilentSession(current, reported)
+	}
+	c.addresses.setDestination(current.GetGoawayURL())
+	next, err := c.moveSession(current)
+	if err != nil && c.ctx.Err() == nil {
+		return c.reconnectSession(c.ctx, context.Cause(current.Context()))
+	}
+	return next, err
 }
 
 // startSessionUnlessStopped returns nil after Close.
@@ -252,10 +273,9 @@ func (c *Client) moveSession(current *moqclient.Session) (transport.Session, err
 	return next, err
 }
 
-// reconnectSession opens the next session after lost has ended. It fails if the client stops, or if one relay refuses the
-// credentials and no other accepts them. The end of lost is no such refusal: a new handshake may present a renewed certificate.
-func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, error) {
-	cause := context.Cause(lost.Context())
+// reconnectSession opens the next session after the last one was lost for cause. It fails if ctx is done, or if one relay refuses the
+// credentials and no other accepts them. cause is no such refusal: a new handshake may present a renewed certificate.
+func (c *Client) reconnectSession(ctx context.Context, cause error) (transport.Session, error) {
 	c.logger.Warn("connection lost, reconnecting", "error", cause)
 	c.addresses.recordSessionEnd(cause)
 	var hasAnyRefused, hasPreviousRefused atomic.Bool
@@ -271,7 +291,7 @@ func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, e
 	if hasErrorCode(cause, transport.CodeUnauthorized) || hasErrorCode(cause, transport.CodeLimitExceeded) {
 		policy.accept = acceptAnyRelay
 	}
-	next, err := c.addresses.raceAddresses(c.ctx, policy)
+	next, err := c.addresses.raceAddresses(ctx, policy)
 	if err == nil {
 		c.logger.Info("connection restored")
 	}

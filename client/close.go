@@ -113,7 +113,7 @@ func (c *Client) returnToOrigin(ctx context.Context, lost *moqclient.Session, di
 		if c.ctx.Err() != nil { // A closing client has no other session.
 			c.logSessionStart(connection)
 		}
-		session = moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, Lost: lost})
+		session = c.newSession(connection, moqclient.Options{Publisher: c.publisher, Lost: lost})
 		c.mutex.Lock()
 		c.retiringSessions[session] = struct{}{}
 		c.mutex.Unlock()

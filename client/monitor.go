@@ -15,19 +15,33 @@ const isolationCheckPeriod = 5 * time.Second
 
 var errNoAcknowledgement = errors.New("the relay acknowledges no packet")
 
-// monitorSession returns a session with another relay if that of current is isolated, or does not hear
-// this publisher. It returns nil once current has ended or got GOAWAY, or the client has stopped.
-func (c *Client) monitorSession(current *moqclient.Session) transport.Session {
+// monitorSession returns a session with another relay if that of current is isolated, or does not hear this publisher.
+// Otherwise it returns once current is silent, has ended or got GOAWAY, or the client has stopped.
+func (c *Client) monitorSession(current *moqclient.Session) (next transport.Session, reported *silence) {
 	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
+	result := make(chan *silence)
 	go func() {
+		var received *silence
 		select {
+		case received = <-c.silences:
 		case <-current.Context().Done():
 		case <-current.GetGoaway():
 		case <-ctx.Done():
 		}
 		cancel()
+		result <- received
 	}()
+	if next = c.findUsableRelay(ctx, current); next != nil {
+		cancel()
+	}
+	if reported = <-result; next != nil && reported != nil {
+		reported.cancel()
+	}
+	return next, reported
+}
+
+// findUsableRelay returns nil once ctx is done, or at once if the client has no other address.
+func (c *Client) findUsableRelay(ctx context.Context, current *moqclient.Session) transport.Session {
 	for canMove := len(c.addresses.addresses) > 1 && current.HasRecords(); canMove && ctx.Err() == nil; {
 		cause := c.checkRelay(ctx, current.GetTransport())
 		if cause == nil {
@@ -43,7 +57,6 @@ func (c *Client) monitorSession(current *moqclient.Session) transport.Session {
 			wait.Sleep(ctx, isolationCheckPeriod)
 		}
 	}
-	<-ctx.Done()
 	return nil
 }
 

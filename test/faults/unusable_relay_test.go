@@ -5,7 +5,6 @@ package faults_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -88,13 +87,12 @@ func TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback(t *testing.T
 	})
 }
 
-// The idle timeout discards a session whose path is about to return, and a new one needs four round trips.
+// A new session needs four round trips, so the silent one must stay open meanwhile.
 func TestShortCutEndsNoNameAtADistantWebTransportWatcher(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const watcherCount = 20
 		relay, properties := startRelay(t, "a"), netem.Properties{Delay: 200 * time.Millisecond}
 		require.NoError(t, dialClient(t, relay.clientAddress).Publish(nil, "x"))
-		var violation error
 		for index := range watcherCount {
 			path := startPath(t, relay.clientAddress, properties)
 			watcher := dialClient(t, "https://"+path.address)
@@ -105,10 +103,8 @@ func TestShortCutEndsNoNameAtADistantWebTransportWatcher(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			path.setProperties(properties)
 			time.Sleep(maxEndDelay)
-			if watcher.Close(); recorder.getCounts() != (eventCounts{startCount: 1}) {
-				violation = fmt.Errorf("watcher %d has the events %+v after a cut of 2 s, expected one start", index, recorder.getCounts())
-			}
+			require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts(), "watcher %d", index)
+			watcher.Close()
 		}
-		testsupport.ExpectIntermittentFailure(t, violation)
 	})
 }

@@ -134,13 +134,14 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 }
 
 func dialSession(ctx context.Context, target *url.URL, address netip.AddrPort, options DialOptions) (transport.Session, error) {
-	conn, err := dialConnection(ctx, target, address, options)
+	conn, ownSocket, err := dialConnection(ctx, target, address, options)
 	if err != nil {
 		return nil, translateError(err)
 	}
 	keepAlivePeriod := cmp.Or(options.KeepAlivePeriod, defaultKeepAlivePeriod)
 	if target.Scheme != "https" {
 		session := newRawSession(conn)
+		session.ownSocket = ownSocket
 		session.startKeepAlive(keepAlivePeriod)
 		return session, nil
 	}
@@ -149,11 +150,12 @@ func dialSession(ctx context.Context, target *url.URL, address netip.AddrPort, o
 		CloseHTTP3Connection(conn)
 		return nil, err
 	}
+	session.ownSocket = ownSocket
 	session.startKeepAlive(keepAlivePeriod)
 	return session, nil
 }
 
-func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort, options DialOptions) (*quic.Conn, error) {
+func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort, options DialOptions) (conn *quic.Conn, ownSocket net.PacketConn, err error) {
 	tlsConfig := cmp.Or(options.TLS, &tls.Config{}).Clone()
 	tlsConfig.NextProtos = options.listProtocols()
 	if target.Scheme == "https" {
@@ -177,11 +179,14 @@ func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort
 	remoteAddress := net.UDPAddrFromAddrPort(address)
 	remoteAddress.IP = remoteAddress.IP.To16() // The form of package net's resolver, which a simulated network compares.
 	if options.Socket != nil {
-		return options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
+		conn, err = options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
+		return conn, nil, err
 	}
-	return dialFromNewSocket(ctx, remoteAddress, options.PortProbeDelay, func(ctx context.Context, socket net.PacketConn) (*quic.Conn, error) {
+	conn, err = dialFromNewSocket(ctx, remoteAddress, options.PortProbeDelay, func(ctx context.Context, socket net.PacketConn) (*quic.Conn, error) {
+		ownSocket = socket
 		return quic.Dial(ctx, socket, remoteAddress, tlsConfig, config)
 	})
+	return conn, ownSocket, err
 }
 
 func dialWebTransport(ctx context.Context, conn *quic.Conn, target *url.URL, protocols []string) (*webTransportSession, error) {

@@ -24,6 +24,7 @@ type connection struct {
 	protocol string // Constant once the session has started.
 
 	sendAccount sendAccount
+	ownSocket   net.PacketConn // Nil unless Dial has opened one for this connection.
 
 	sendDatagram   func(payload []byte) error
 	isSendingProbe atomic.Bool
