@@ -227,3 +227,18 @@ func TestOriginStatesThatThePreviousLogOfAPublisherThatHasExitedHasExpired(t *te
 	p.advanceTime(RetryInterval)
 	require.Equal(t, makeReception(2, ResultComplete), v.getReception())
 }
+
+func TestAssumedAbsenceDoesNotAnswerForAPublicationThatWasSilentWhileItLasted(t *testing.T) {
+	p := newIdlePath(t)
+	v := p.addBlockedViewer()
+	p.publisher.source.Close()
+	p.advanceTime(4 * time.Second)
+	v.SetAnnounced(Publication{})
+	v.link.isBlocked, v.link.remote.editMessage = false, func(message Message) Message { // As from a relay of version 0.3.
+		refusal := message.(Refusal)
+		refusal.IsAssumed = true
+		return refusal
+	}
+	p.advanceTime(SettleTimeout)
+	require.Equal(t, makeReception(0, ResultUnknown), v.getReception())
+}

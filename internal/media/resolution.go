@@ -55,7 +55,8 @@ func (c *cursor) handleReply(outcome reply) {
 		c.dueTime, c.retryTime = c.startTime, c.startTime+RetryInterval
 	case c.viewer.track.node.now-c.startTime >= Retention:
 		c.settleUnresolved() // A log could have expired meanwhile.
-	case outcome.refusal.Code != 0 && c.leaveTime-c.startTime >= RetryInterval: // A working route would have answered before the end.
+	case outcome.refusal.IsAssumed && c.leaveTime-c.startTime >= RetryInterval: // A working route would have answered before the end.
+		c.retryTime = c.viewer.track.node.now + RetryInterval
 	case outcome.refusal.IsAssumed && c.viewer.findProgress(c.question.Log) == nil:
 		c.settleWith(Event{Kind: EventResult, Result: ResultUnverified})
 	default:
