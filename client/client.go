@@ -90,6 +90,9 @@ type Client struct {
 	// sessionStartMutex orders the start of a session and Close. It is taken before mutex.
 	sessionStartMutex sync.Mutex
 
+	// minOverlapEnd keeps the names at an isolated relay until its watchers have left it too. It belongs to maintainSession.
+	minOverlapEnd time.Time
+
 	// mutex also guards the entries and reference counts of the views.
 	mutex         sync.Mutex
 	session       *moqclient.Session // The latest, which may have ended.

@@ -137,8 +137,10 @@ func waitUntil(ctx context.Context, isDone func() bool) bool {
 // retireSessionLocked closes a replaced session once the subscriptions and publications have had the time to move.
 func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	c.retiringSessions[session] = struct{}{}
+	minOverlapEnd := c.minOverlapEnd
 	go func() {
 		c.waitForHandover(session)
+		wait.Sleep(session.Context(), time.Until(minOverlapEnd))
 		// The relay may be the only one that has the last frames of a track.
 		waitUntil(session.Context(), func() bool { return !session.HasTransfers() })
 		c.closeRetiringSession(session)

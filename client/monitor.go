@@ -42,15 +42,24 @@ func (c *Client) monitorSession(current *moqclient.Session) (next transport.Sess
 
 // findUsableRelay returns nil once ctx is done, or at once if the client has no other address.
 func (c *Client) findUsableRelay(ctx context.Context, current *moqclient.Session) transport.Session {
+	mayLeave := true // A new session has no names that could end.
 	for canMove := len(c.addresses.addresses) > 1 && current.HasRecords(); canMove && ctx.Err() == nil; {
 		cause := c.checkRelay(ctx, current.GetTransport())
 		if cause == nil {
+			mayLeave = false
+			continue
+		}
+		if !mayLeave && c.publisher.CountBroadcasts() == 0 { // The publishers of this relay go first, or the next one would lack their names.
+			mayLeave = true
+			wait.Sleep(ctx, isolationCheckPeriod+time.Second)
 			continue
 		}
 		dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 		next, err := c.addresses.raceAddresses(dialContext, dialPolicy{accept: acceptConnectedRelay, isRetryable: func(*relayAddress, error) bool { return false }})
 		if cancelDial(); err == nil {
-			c.logger.Info("moved to another relay", "cause", cause)
+			if c.logger.Info("moved to another relay", "cause", cause); errors.Is(cause, errIsolated) {
+				c.minOverlapEnd = time.Now().Add(2*isolationCheckPeriod + sessionOverlap)
+			}
 			return next
 		}
 		if errors.Is(cause, errIsolated) {

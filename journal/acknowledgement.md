@@ -31,10 +31,14 @@ Only the last was built. The others were rejected on paper.
 ## What remains
 
 A checker of writers' results then found two more false confirmations in 30,000 schedules with small caches. A waiting origin expired the log until the rest fit its quarter, and an edge evicted groups of an ordered log that had expired upstream.
-So an offered log does not expire, and an ordered log that has lost its start waits for its subscribers.
+So an offered log does not expire.
+
+Two rules were undone after a tester had tried them. An ordered log that had lost its start waited for its subscribers: that is every `publish` of over 15 s, which then failed after a signal if a viewer was 0.5 s away.
+And every subscriber without a maximum latency kept the publisher: a client of 0.4 stays subscribed for a slow consumer and reports nothing, so `publish` failed although it printed every line.
+Now only one that lacks records, or has reported readers that do, keeps it. A slow viewer behind a relay of 0.4 is therefore protected only if that relay refetches within 5 s.
 The wait for an interrupted subscriber at first reported no progress, so a mere change of route gave `unknown`: 791 times in 100,000 schedules, and 15 with the reports.
 
-Version 0.4 confirms a lost frame of an ordered log in 62 of 30,000 such schedules, and this design in 1 of 100,000. There a viewer's first request was still in flight at the acknowledgement.
+Version 0.4 confirms a lost frame of an ordered log in 62 of 30,000 such schedules, and this design in 1. Two causes are known: a viewer's first request is still in flight at the acknowledgement, or an edge evicts groups that have expired upstream.
 
 Expired groups of an unordered log do not count as evicted: each long track would wait for its viewers.
 A viewer of an unordered track that is behind by more than the retention gets an error, and its publisher none. Counting that would let any viewer's outage, hours earlier, fail `Shutdown`.

@@ -26,7 +26,9 @@ const (
 	maxGroupBytes = 4 << 20
 	// maxUnsentLineBytes is the backlog at which the input is no longer read.
 	maxUnsentLineBytes = 256 << 10
-	// interruptionTimeout is the time that the last frames get after a signal.
+	// acknowledgementTimeout is the time that the last frames get after a signal: two round trips of a distant publisher.
+	acknowledgementTimeout = 1500 * time.Millisecond
+	// interruptionTimeout is the time that blocked output gets after a signal.
 	interruptionTimeout = 500 * time.Millisecond
 )
 
@@ -69,10 +71,10 @@ func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io
 	defer cancel()
 	if ctx.Err() != nil { // At a relay without records, Shutdown shortens its wait for subscribers only for a deadline.
 		var cancelTimeout context.CancelFunc
-		shutdownContext, cancelTimeout = context.WithTimeout(shutdownContext, interruptionTimeout)
+		shutdownContext, cancelTimeout = context.WithTimeout(shutdownContext, acknowledgementTimeout)
 		defer cancelTimeout()
 	}
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptionTimeout, cancel) })()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(acknowledgementTimeout, cancel) })()
 	if err = cmp.Or(err, mesh.Shutdown(shutdownContext)); err == nil && hasUnsentLine.Load() {
 		err = errors.New("interrupted before all lines that were read from standard input had been sent")
 	}

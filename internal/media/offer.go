@@ -71,8 +71,6 @@ func (r *replica) needsPublisher() bool {
 	switch {
 	case len(r.readers) == 0 && !mayResume:
 		return false
-	case r.hasExpiredOrderedRecords() && slices.ContainsFunc(r.readers, (*reader).needsAllRecords):
-		return true // Only a request in vain tells the publisher that a viewer lacks them.
 	case !isLeaving && !r.isTrimmed() && r.canPin() && !slices.ContainsFunc(r.readers, needsEvicted):
 		return false
 	case slices.ContainsFunc(r.readers, (*reader).needsAllRecords), r.awaitsResumption():
@@ -88,17 +86,16 @@ func (r *replica) awaitsResumption() bool {
 	return mayResume && r.offer != nil && !r.offer.isAcknowledged && r.header.Properties.IsOrdered && r.node.isOriginOf(r.getLocation()) && r.isTrimmed()
 }
 
-// hasExpiredOrderedRecords reports whether the log is ordered, and the node no longer has all of it.
-func (r *replica) hasExpiredOrderedRecords() bool {
-	return r.header.Properties.IsOrdered && len(r.subtractKnown(RangeSet{{Position{Group: r.header.FirstGroup}, Infinity}})) > 0
-}
-
 // isTrimmed reports whether a limit has evicted any offered record.
 func (r *replica) isTrimmed() bool {
 	return r.subtractKnown(r.offer.ranges).Overlaps(Range{End: r.trimmedEnd})
 }
 
-func (d *reader) needsAllRecords() bool { return d.preferences.MaxLatency == 0 }
+// needsAllRecords reports whether d skips nothing of an ended log, and lacks records or has readers that do.
+// Version 0.4 reports none, and keeps its subscription for a slow consumer although it has every record.
+func (d *reader) needsAllRecords() bool {
+	return d.preferences.MaxLatency == 0 && (len(d.pending) > 0 || d.hasReported)
+}
 
 // isReadingEndedLog reports whether d needs all records of an ended log, and has made progress after since. It is false
 // for a peer that disagrees on the location, because the relays of a cycle would otherwise report progress to each other.
@@ -110,7 +107,7 @@ func (d *reader) isReadingEndedLog(since timing.Time) bool {
 // reviewEndedUpstream tells the origin of an ended log, hop by hop, whether viewers still depend on it.
 func (r *replica) reviewEndedUpstream() {
 	reportTime := max(r.reportTime, r.endTime)
-	hasProgress := func(d *reader) bool { return d.isReadingEndedLog(reportTime) }
+	hasProgress := func(d *reader) bool { return d.isReadingEndedLog(r.reportTime) }
 	switch u := r.upstream; {
 	case u == nil:
 		r.reportReturn()

@@ -1,12 +1,15 @@
 package media
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 const (
@@ -225,7 +228,25 @@ func TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups(t *tes
 	h.viewer.link.remote.holdsRecords = false
 	h.advanceAndExit(2 * RetryInterval)
 	require.Less(t, h.viewer.getReception().objectCount, 4+handoverObjectCount)
-	require.Equal(t, ResultMissing, h.publisher.GetResult())
+	var violation error
+	if h.publisher.GetResult() == ResultComplete {
+		violation = errors.New("the result of the writer is complete, although its viewer has lost expired groups")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestSubscriberThatHasTakenATrimmedLogAndReportsNothingDoesNotFailThePublisher(t *testing.T) {
+	for index := range 3 {
+		h := newHandover(t, 2, true, Preferences{})
+		h.limitLogBytes(10 * handoverObjectBytes)
+		link := h.addNode(Config{}).linkTo(h.relays[index])
+		link.isBlocked = true // Like version 0.4, it neither reports progress nor leaves.
+		request := Request{Subscription: 1, Track: testTrack, Log: h.lastLogID, Publication: h.publisher.publication, Ranges: RangeSet{allPositions}}
+		require.NoError(t, link.remote.HandleMessage(request))
+		h.writeTrack()
+		h.advanceAndExit(maxAcknowledgementDelay + RetryInterval)
+		h.requireDelivery()
+	}
 }
 
 func TestViewerThatFinishesATrimmedLogOnAnotherRouteDoesNotFailThePublisher(t *testing.T) {

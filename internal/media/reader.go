@@ -34,6 +34,7 @@ type reader struct {
 	assumed        RangeSet    // Positions of the assumed records that it has taken.
 	publication    Publication // Under which its owner expects the log.
 	preferences    Preferences
+	hasReported    bool // Its neighbor has asked for records of the ended log, or stated progress in it.
 	isSequential   bool // It takes no group before the earlier ones.
 
 	takenEnd     Position    // That of the last record.

@@ -1,6 +1,8 @@
 package media
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -57,7 +59,7 @@ func (n *Node) makeInterruption() departure {
 func newReplica(t *track, log LogID) *replica {
 	r := &replica{node: t.node, track: t, header: LogHeader{ID: log}}
 	r.startTime, r.endTime, r.answerTime, r.departure.lingerEnd = timing.Infinity, timing.Infinity, timing.Never, timing.Never
-	r.arrivalTime, r.capacityBytes = t.node.now, t.node.config.MaxLogBytes
+	r.arrivalTime, r.capacityBytes, r.reportTime = t.node.now, t.node.config.MaxLogBytes, timing.Never
 	if t.node.config.GetTenant != nil {
 		r.tenant = t.node.config.GetTenant(t.key.Broadcast)
 	}
@@ -282,10 +284,10 @@ func (r *replica) releaseIfExpired() bool {
 }
 
 // combinePreferences returns preferences that satisfy all readers. A relay states a maximum
-// latency only once it needs no more of an ended log. The origin then keeps the publisher no longer for it.
+// latency only once its readers need no more of an ended log. The origin then keeps the publisher no longer for it.
 func (r *replica) combinePreferences() Preferences {
 	hasEndedLog := r.hasEndRecord() && r.node.now-r.endTime >= RetryInterval && len(r.listNeededRanges()) == 0
-	combined, canSkip := Preferences{IsOrdered: true}, r.node.config.ForwardsMaxLatency || hasEndedLog
+	combined, canSkip := Preferences{IsOrdered: true}, r.node.config.ForwardsMaxLatency
 	for _, d := range r.readers {
 		combined.Priority = max(combined.Priority, d.preferences.Priority)
 		combined.MaxLatency = max(combined.MaxLatency, d.preferences.MaxLatency)
@@ -294,6 +296,9 @@ func (r *replica) combinePreferences() Preferences {
 	}
 	if !canSkip {
 		combined.MaxLatency = 0
+	}
+	if hasEndedLog && r.node.isRelay() && !slices.ContainsFunc(r.readers, (*reader).needsAllRecords) {
+		combined.MaxLatency = maxAcknowledgementDelay
 	}
 	return combined
 }

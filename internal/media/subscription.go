@@ -50,6 +50,7 @@ func (s *Session) handleRequest(message Request) error {
 	case b.replica.header.ID != message.Log || b.replica.track.key != message.Track:
 		return fmt.Errorf("request changes the track or the log of subscription %d", b.id)
 	}
+	b.hasReported = b.hasReported || b.replica.hasEnded() && (len(message.Ranges) > 0 || message.Preferences == b.preferences)
 	b.publication, b.preferences = message.Publication, message.Preferences
 	b.replica.track.requestReview()
 	if !s.node.isRelay() && b.replica.writer == nil {

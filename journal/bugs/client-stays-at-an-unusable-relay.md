@@ -5,6 +5,7 @@
   A client that `max-client-sessions` had refused once never returned to its only relay while that was isolated.
 - **Cause:** The client asked for the relay's state only at the start of a session. Its idle timeout counts any packet, and the relay's pings keep arriving. After a refusal it applied the test for leaving a working session.
 - **Fix:** A client with a fallback asks every 5 s. A publisher with a fallback moves if neither that question nor any packet is acknowledged for 1.5 s. A client without a session accepts an isolated relay.
+  Publishers leave first, and keep their names there for 13 s more. Other clients leave after a second check. Without that order, 3 of 10 names restarted for the relay's own watchers (`TestClientsThatLeaveAnIsolatedRelaySeeNoRestart`).
 - **Rejected:** GOAWAY at an isolation would move all clients at once after a cut of 1.3 s, and make those with one address dial until it ends.
   An unanswered question alone would move all publishers of a relay that is only busy. The round trip alone does not show an acknowledgement if it equals the previous one.
 - **Tests:** `TestClientLeavesARelayThatBecomesIsolated`, `TestPublisherWhoseUplinkIsCutMovesWithinItsLease`, `TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated`.

@@ -5,4 +5,4 @@
 - **Cause:** The client commands discarded every error after a signal, also that of `Shutdown`.
 - **Fix:** A signal excuses no error of `publish`. Input that it has read and not sent is one too.
 - **Tests:** `TestPublishFailsAfterASignalIfLinesAreUnacknowledged`, `TestPublishFailsAfterASignalIfALineIsUnsent`.
-- **Cost:** An interrupted `publish` also exits with 1 if the acknowledgement takes over 0.5 s, or if a takeover has kept its frames from a viewer.
+- **Cost:** An interrupted `publish` also exits with 1 if the acknowledgement takes over 1.5 s (the former 0.5 s failed a healthy link with a round trip of 600 ms), or if a takeover has kept its frames from a viewer.

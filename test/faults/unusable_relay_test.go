@@ -32,6 +32,28 @@ func TestClientLeavesARelayThatBecomesIsolated(t *testing.T) {
 	})
 }
 
+func TestClientsThatLeaveAnIsolatedRelaySeeNoRestart(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		hub := startRelay(t, "hub")
+		path := startPath(t, hub.peerAddress, netem.Properties{})
+		edge := startRelay(t, "edge", "--peer", path.address)
+		startRelay(t, "other", "--peer", hub.peerAddress)
+		hub.waitForLinks(t, 2)
+		var recorders []*eventRecorder
+		for _, name := range generateNames("x", 10) { // Each client asks for the relay's state at another time.
+			require.NoError(t, dialClient(t, edge.clientAddress, hub.clientAddress).Publish(nil, name))
+			recorders = append(recorders, recordWatch(t, dialClient(t, edge.clientAddress, hub.clientAddress), ""))
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(3 * time.Second)
+		path.setProperties(netem.Properties{IsCut: true})
+		time.Sleep(30 * time.Second)
+		for index, recorder := range recorders {
+			require.Equal(t, eventCounts{startCount: 10}, recorder.getCounts(), "watcher %d", index)
+		}
+	})
+}
+
 func TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		peer := startRelay(t, "peer")
