@@ -111,3 +111,4 @@ At 3 s it caused a false end in a schedule with a cut at 3.04 s. It was dropped;
 
 Any input still counts as evidence from 750 ms earlier, and the relay still acknowledges the packet after a gap at once, so that the client repeats what it lost. Neither confirms a name.
 On QUIC, input counts only for 4.5 s after the last new acknowledgement. That bounds a lost end during a downlink cut at under 8.5 s, where it lasted for the whole cut. The promised 5 s would need 1.2 s, which two packets exceed at 12 kbit/s.
+That limit was later [replaced](bugs/lost-end-during-a-downlink-cut.md), because the 5 s come first.

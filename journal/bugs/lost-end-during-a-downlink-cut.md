@@ -1,4 +1,4 @@
-# A name whose end is lost stays for a whole downlink cut (open)
+# A name whose end is lost stays for a whole downlink cut
 
 - **Found by** an independent model tester of the listing fixes. de8415a has it too.
 - **How it shows:** Packets towards a QUIC publisher are dropped for 20 s, while it starts another name every 300 ms. It ends a name 2 s into the cut, and that packet is lost. The end takes 18.2 s.
@@ -12,4 +12,12 @@
   | 0.75 s | 2.6 s | 6 | 18 | 32 |
   | 2.75 s | 4.7 s | 19 | 15 | 2 |
 
-- **Test:** `TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut` is an expected failure.
+- **Fix:** Over QUIC, input proves no time after the arrival of the last new acknowledgement. That is the arrival, not the start of its round trip, so a congested uplink with late but regular acknowledgements keeps its lease. It replaces a limit of 4.5 s, with which the end took 7.3 s.
+- **Test:** `TestEndThatIsLostDuringADownlinkCutIsInTime`, `TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut`, and `TestShortDownlinkCutEndsNoName` for the other side.
+- **Cost:** A timely end comes before a false one. In virtual time, publishers sent 160 kbit/s for 35 s with round trips of 20 to 470 ms, queues of 0.1 to 8 s and 0 or 10% loss. These had a false end:
+
+  | Uplink | Before | After |
+  | --- | --- | --- |
+  | 12 kbit/s | 35 of 240 | 46 of 200 |
+  | 32 kbit/s | 0 of 240 | 3 of 200 |
+  | 64 and 128 kbit/s | 0 of 480 | 0 of 400 |

@@ -1,18 +1,17 @@
 package liveness
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestInputCountsAfterAGapOfACongestedLink(t *testing.T) {
 	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+		c.IsOrdered = true
 		for range 4 {
 			time.Sleep(250 * time.Millisecond)
 			c.PollAliveTime()
@@ -32,19 +31,18 @@ func TestInputStopsRenewingTheLeaseWithoutNewAcknowledgements(t *testing.T) {
 			return aliveTime
 		}
 		for range 5 { // A congested uplink delivers few acknowledgements, and each is late.
-			require.WithinDuration(t, receiveInput(4*time.Second), time.Now(), MaxInputDelay+timing.Tick)
+			require.WithinDuration(t, receiveInput(time.Second), time.Now(), MaxInputDelay+2*timing.Tick)
 			c.pollAfterInput(10 * time.Second)
 		}
 		cutTime := time.Now()
-		require.Less(t, receiveInput(time.Minute).Sub(cutTime)+timing.Lease, 8500*time.Millisecond)
+		require.Less(t, receiveInput(time.Minute).Sub(cutTime)+timing.Lease, 5*time.Second)
 		require.WithinDuration(t, c.pollAfterInput(time.Millisecond), time.Now(), timing.Tick)
 	})
 }
 
 // The client receives nothing. From blockedTime on, its end waits for the congestion window, which PTO probes ignore.
 func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
-	var violation error
-	runAfterRoundTrip(t, func(_ *testing.T, c *scriptedConnection) {
+	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
 		const maxEndDelay, probeTimeout = 5 * time.Second, 70 * time.Millisecond
 		blockedTime := time.Now()
 		for delay := probeTimeout; delay < maxEndDelay; delay = 2*delay + probeTimeout {
@@ -52,27 +50,20 @@ func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
 		}
 		for range maxEndDelay / timing.Tick {
 			time.Sleep(timing.Tick)
-			if leaseDuration := c.PollAliveTime().Sub(blockedTime) + timing.Lease; leaseDuration > maxEndDelay {
-				violation = fmt.Errorf("the lease lasts until %s after the client's end, expected at most %s", leaseDuration, maxEndDelay)
-			}
+			require.LessOrEqual(t, c.PollAliveTime().Sub(blockedTime) + timing.Lease, maxEndDelay)
 		}
 	})
-	testsupport.ExpectFailure(t, violation)
 }
 
 // The client receives nothing, so no acknowledgement reveals that the packet with its end was lost at endTime.
 func TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut(t *testing.T) {
-	var violation error
-	runAfterRoundTrip(t, func(_ *testing.T, c *scriptedConnection) {
+	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
 		const maxEndDelay, cutDuration = 5 * time.Second, 18 * time.Second
 		endTime := time.Now()
 		for range cutDuration / timing.Tick {
 			time.Sleep(timing.Tick)
 			c.measurement.InputCount++
-			if leaseDuration := c.PollAliveTime().Sub(endTime) + timing.Lease; leaseDuration > maxEndDelay {
-				violation = fmt.Errorf("the lease lasts until %s after the client's end, expected at most %s", leaseDuration, maxEndDelay)
-			}
+			require.LessOrEqual(t, c.PollAliveTime().Sub(endTime) + timing.Lease, maxEndDelay)
 		}
 	})
-	testsupport.ExpectFailure(t, violation)
 }

@@ -76,6 +76,7 @@ func TestPingSubtractsTheDelayOfTheInput(t *testing.T) {
 		20 * time.Millisecond: 20 * time.Millisecond, 3 * time.Second: MaxInputDelay, 0: MaxInputDelay,
 	} {
 		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			c.IsOrdered = roundTrip == 0 // Only then does input count long after the last sample.
 			for range time.Second / acknowledgementDelay {
 				c.pollAfterInput(0)
 			}
