@@ -11,12 +11,16 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
+// listedNamesPerMessage count as one start for the announce rate. Each costs this relay a lookup, and a start goes to all relays.
+const listedNamesPerMessage = 64
+
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
 	messageReader
 	namePublisher
 	root           string             // The absolute prefix of the stream's request.
 	listing        *publisher.Request // Nil except on the stream of a listing, which only confirms broadcasts.
+	unawaitedCount int                // The names of listing that have confirmed nothing.
 	message        v1.Announce
 	ids            announceDecoder
 	unsentRefusals chan v1.Refusal // Nil until the first refusal.
@@ -85,6 +89,13 @@ func (a *announceReader) handleBytesLocked(data []byte, isDrained bool) (consume
 	return consumedBytes, nil
 }
 
+// chargeListedNameLocked counts a name that confirms nothing. The relay has asked for it, unless the listing exceeds the session's table.
+func (a *announceReader) chargeListedNameLocked() {
+	if a.unawaitedCount++; a.unawaitedCount%listedNamesPerMessage == 0 || a.unawaitedCount > a.client.countBroadcastsLocked() {
+		a.batch.MessageCount++
+	}
+}
+
 // handleBatchLocked counts every message but the end or the confirmation of a live broadcast, which its start has paid for.
 func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err error) {
 	c, r := a.client, a.client.relay
@@ -109,8 +120,10 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 			if a.message.Active {
 				a.ids.FinishStart(&a.message, false)
 			}
-			if !a.message.Active || !c.publisher.HandleListedName(a.listing, a.name, getHopID(a.message.Hops)) {
+			if !a.message.Active {
 				a.batch.MessageCount++
+			} else if !c.publisher.HandleListedName(a.listing, a.name, getHopID(a.message.Hops)) {
+				a.chargeListedNameLocked()
 			}
 		case a.message.Active:
 			hasEnd = change == announceid.ChangeRestart && c.unpublishNameLocked(a.name) || hasEnd

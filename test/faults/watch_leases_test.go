@@ -23,6 +23,10 @@ var (
 	slowDownlink = netem.Properties{Delay: 10 * time.Millisecond, MbitPerSecond: 0.5}
 )
 
+func hasEnd(recorder *eventRecorder, name string) bool {
+	return slices.ContainsFunc(recorder.listEvents(), func(event recordedEvent) bool { return event.Name == name && !event.IsActive })
+}
+
 // interruptRepeatedly cuts the packets from the relay for 0.4 s in each 1.3 s, which pauses a stream as a retransmission does on a long path.
 func interruptRepeatedly(path *emulatedPath, properties netem.Properties, duration time.Duration) {
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(900 * time.Millisecond) {
@@ -79,7 +83,7 @@ func TestLeaseOfMovedNamesCoversNoPublisherThatHasStayed(t *testing.T) {
 		time.Sleep(4200 * time.Millisecond)
 		b.watcherPath.setProperties(netem.Properties{IsCut: true})
 		time.Sleep(800 * time.Millisecond)
-		require.True(t, slices.ContainsFunc(b.recorder.listEvents(), func(event recordedEvent) bool { return event.Name == "plain" && !event.IsActive }))
+		require.True(t, hasEnd(b.recorder, "plain"))
 	})
 }
 
