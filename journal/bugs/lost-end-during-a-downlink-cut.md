@@ -18,6 +18,6 @@
 
   | Uplink | Before | After |
   | --- | --- | --- |
-  | 12 kbit/s | 35 of 240 | 46 of 200 |
-  | 32 kbit/s | 0 of 240 | 3 of 200 |
-  | 64 and 128 kbit/s | 0 of 480 | 0 of 400 |
+  | 12 kbit/s | 35 of 240 | 68 of 260 |
+  | 32 kbit/s | 0 of 240 | 3 of 260 |
+  | 64 and 128 kbit/s | 0 of 480 | 0 of 520 |
