@@ -50,7 +50,7 @@ func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
 		}
 		for range maxEndDelay / timing.Tick {
 			time.Sleep(timing.Tick)
-			require.LessOrEqual(t, c.PollAliveTime().Sub(blockedTime) + timing.Lease, maxEndDelay)
+			require.LessOrEqual(t, c.PollAliveTime().Sub(blockedTime)+timing.Lease, maxEndDelay)
 		}
 	})
 }
@@ -63,7 +63,7 @@ func TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut(t *testing.T) 
 		for range cutDuration / timing.Tick {
 			time.Sleep(timing.Tick)
 			c.measurement.InputCount++
-			require.LessOrEqual(t, c.PollAliveTime().Sub(endTime) + timing.Lease, maxEndDelay)
+			require.LessOrEqual(t, c.PollAliveTime().Sub(endTime)+timing.Lease, maxEndDelay)
 		}
 	})
 }
