@@ -11,7 +11,8 @@ import (
 // A reroute does not undo a takeover that has ended the name.
 func (a *Announcer) isExpectedToStart(p *claims.Publication, heardAt timing.Time) bool {
 	isLost := p.WasAnnounced() && heardAt < p.GetOwnGate() && !p.IsReachable()
-	return p.IsRouted() && !isLost || a.takeovers.Contains(p.Index) && !p.IsSilent() || a.clock.Now < a.getRecoveryDeadline(heardAt)
+	hasVanished := p.IsSilent() && !p.IsLocal() && !p.IsRouted() && p.GetOriginStamp() > a.clock.ResumedAt // No stall of this relay explains that.
+	return p.IsRouted() && !isLost || a.takeovers.Contains(p.Index) && !p.IsSilent() || a.clock.Now < a.getRecoveryDeadline(heardAt) && !hasVanished
 }
 
 // getStandbyDeadline returns the time until which an older publication waits for newest.

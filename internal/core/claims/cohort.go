@@ -138,6 +138,9 @@ func (o *origin) getStampedAt(maxHops int) timing.Time {
 	return stampedAt
 }
 
+// GetOriginStamp returns the time as of which this relay knows the state of the publication.
+func (p *Publication) GetOriginStamp() timing.Time { return p.origin.getStampedAt(chain.MaxHops) }
+
 // RequestEvidence expedites the stamps of the publication's origin.
 func (p *Publication) RequestEvidence(gate timing.Time) { p.origin.expediteStamps(gate) }
 

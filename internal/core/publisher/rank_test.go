@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // rankMesh is a star whose leaves restart. Its clients publish the same names, in the order of their ranks.
@@ -253,6 +255,54 @@ func TestAnnouncedStandbyThatWasRestartedMovesWithoutAnEvent(t *testing.T) {
 	require.Empty(t, watcher.ReadEvents())
 }
 
+// Version 0.3 passes no run on, so the next origin takes the move for a new publisher.
+func TestStandbyWhoseClaimHasCrossedTheReleaseKeepsItsRank(t *testing.T) {
+	m := newRankMesh(t, 1)
+	m.Relays[3].GetEndpoint(m.Relays[0]).ReconnectAsRelease()
+	m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 2)}
+	m.AdvanceTime(timing.Lease)
+	m.moveClient(0, 3)
+	m.AdvanceTime(timing.Lease)
+	var violation error
+	if originID := m.Relays[0].FindAnnounced(m.names[0]).GetOriginID(); originID == m.Relays[3].ID {
+		violation = errors.New("the standby has taken over")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// The second of three publishers must stay between two IDs that precede each process of relay 1, and so takes a random range there.
+func TestMiddleStandbyReusesNoIDOfAnEarlierProcess(t *testing.T) {
+	m := newRankMesh(t, 500)
+	for rank := range 3 {
+		m.clients = append(m.clients, m.publishNames(rank, 0))
+		m.AdvanceTime(nodetest.Step)
+	}
+	var violation error
+	namesByID := map[uint64]string{}
+	for restartCount := 0; restartCount < 50 && violation == nil; restartCount++ {
+		m.Relays[1].GetEndpoint(m.Relays[0]).Disconnect()
+		m.AdvanceTime(timing.Lease)
+		m.Relays[1].Restart()
+		m.AddLink(1, 0, false)
+		m.AdvanceTime(time.Second)
+		session := m.Relays[1].AddAuthenticatedPublisher("", 2)
+		session.Publish(m.names...)
+		for _, name := range m.names {
+			for p := range m.Relays[1].Table.FindName([]byte(name)).IterateSiblings() {
+				if !p.IsLocal() {
+					continue
+				}
+				if previous, isUsed := namesByID[p.ID]; isUsed && previous != name {
+					violation = fmt.Errorf("process %d gives %q the ID of %q", restartCount, name, previous)
+				}
+				namesByID[p.ID] = name
+			}
+		}
+		session.Session.Close()
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
 func TestIDOfAStandbyStatesNoWrongStartTime(t *testing.T) {
 	m := newRankMesh(t, 1)
 	m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 0)}
@@ -264,4 +314,22 @@ func TestIDOfAStandbyStatesNoWrongStartTime(t *testing.T) {
 			require.WithinDuration(t, now, minted, 2*time.Minute)
 		}
 	}
+}
+
+// The relay cannot tell the standby from a new publisher until its neighbor answers, and no start waits for that.
+func TestRestartedRelayDoesNotAnnounceAStandbyThatReturnsFirst(t *testing.T) {
+	m := newRankMesh(t, 1)
+	shared := m.Relays[1]
+	m.clients = []rankedClient{m.publishNames(0, 1), m.publishNames(1, 1)}
+	m.AdvanceTime(time.Second)
+	shared.GetEndpoint(m.Relays[0]).Disconnect()
+	shared.Restart()
+	m.AddLink(1, 0, false)
+	m.publishNames(0, 1)
+	m.AdvanceTime(time.Second)
+	var violation error
+	if shared.CountAnnounced() > 0 {
+		violation = errors.New("the standby is announced within the lease of the winner")
+	}
+	testsupport.ExpectFailure(t, violation)
 }
