@@ -36,3 +36,16 @@ With a restart of 2 s, exactly the four tests of [the drain's renewals](bugs/def
 Tests of commands, other builds, WebSocket, DNS, reloads by signal, pauses and memory limits, and the lab. Virtual time also omits the system's sockets, and any effect of CPU time.
 Tests in virtual time keep cores busy, so they are not parallel, and run before those in real time. Of these, `test/faults` runs one per four cores, with four processors per relay, and `test/mesh` one lab per five.
 The 132 mixes with an older release, and the tests that starve a relay, run beside no other test. Each relay has a loopback address of its own.
+
+## Runs and their failures
+
+The packages in real time ran four times, on four successive commits, three packages at once on four cores of a busy host. None of their tests failed. `interop/js` passed twice.
+The ten runs in a row on an idle machine that were asked for have not been made. The tests in virtual time of `internal/relay` and `test/faults` ran about 100,000 times in all, each as often as fitted into the same time.
+
+| Failure | Cause | Outcome |
+| --- | --- | --- |
+| `TestAbortedTakeoverOfALargeTableDoesNotReappear`, 3 of 4 batches of five | A real reappearance, after takeovers had got their gate | Fixed in the relay. The stricter test then passed 150 of 150. |
+| `TestEachRuleIsNeeded/confirmation` | New code confirmed names although the rule was switched off, so the search went on to an unrelated late start through 0.3 (`general` 19716). | The switch covers that code. The late start is open. |
+| `TestSlowStandbys` and `TestTargetedFamilies`, only with the tag `release` | Three changes of the core, found by bisection | Fixed or undone. `short-cut` 2849 and 3288 fail with 5 to 8% of their run seeds on any build, so any change of a link to 0.3 can flip them. |
+| `TestInteractions` | Scripts that had not been regenerated | Regenerated |
+| `moves` 356, in a first version of the mix with 0.4 | A false end that 0.4 has by itself | That mix runs the 200 seeds that the test of this build ran. |
