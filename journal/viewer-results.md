@@ -45,6 +45,8 @@ With pauses and refusals, 58 of the first 100,000 schedules had a violation. The
 | A muted log interrupted its successor again and again, because a slow handler never finished the replay. | No object interrupts twice. |
 | The question for a previous log that had expired stayed unanswered once its publisher had exited, which gave an error. | The origin refuses it. |
 | A stopped log asked for its successor although a later cursor was reading that, and got the one after it. | It does not ask. |
+| A previous log took the later ones for its predecessors, and one of those ended the call. | Only the first answer finishes earlier logs. |
+| A reported loss was requested again after a move, skipped for a slow handler, and so forgotten. That was older than this design. | It stays until its records arrive. |
 | A failure settled the muted logs before it, which gave avoidable errors. | Its result overtakes theirs instead. |
 
 ## Cost

@@ -53,16 +53,17 @@ type cursor struct {
 
 // progress is what a viewer has had of one log. It passes to the next cursor if the log is announced again.
 type progress struct {
-	header        LogHeader
-	start, limit  Position // Of the positions that are due.
-	optionalEnd   Position // Where an adapter has joined the log, if start precedes that.
-	passed        RangeSet // Positions whose records were taken.
-	initialPassed [1]Range
-	copied        RangeSet // The part of passed that only an unverified copy has supplied.
-	tail          logTail
-	lost          RangeSet
-	remainder     RangeSet // What was pending when the last cursor settled.
-	end           Record   // The RecordEnd, once it is taken.
+	header          LogHeader
+	start, limit    Position // Of the positions that are due.
+	optionalEnd     Position // Where an adapter has joined the log, if start precedes that.
+	passed          RangeSet // Positions whose records were taken.
+	initialPassed   [1]Range
+	copied          RangeSet // The part of passed that only an unverified copy has supplied.
+	tail            logTail
+	lost            RangeSet
+	reportedLossEnd Position // Follows the ranges of all events of kind EventLoss.
+	remainder       RangeSet // What was pending when the last cursor settled.
+	end             Record   // The RecordEnd, once it is taken.
 	// The next three fields are those of the last cursor.
 	lastAnnouncementNumber int
 	lastShownID            uint64
@@ -99,8 +100,9 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	c.attachTo(r)
 	c.pending, p.remainder = append(c.pending, p.remainder...), nil
 	if p.lost.IsUnbounded() {
-		c.pending.Add(p.lost[len(p.lost)-1])
-		p.lost = p.lost[:len(p.lost)-1]
+		rest := p.lost[len(p.lost)-1]
+		c.pending.Add(rest)
+		p.lost.Remove(Range{getLater(rest.Start, p.reportedLossEnd), Infinity}) // Only its records revoke an EventLoss, and no skip.
 	}
 	c.pending.Add(p.end.Range.Intersect(Range{p.start, p.limit})) // It was assumed.
 	p.end = Record{}

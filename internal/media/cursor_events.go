@@ -72,8 +72,11 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 		c.lost.addRecent(dropped...)
 	}
 	for _, r := range dropped {
-		if r.End != Infinity { // Another route or log may still supply the rest.
-			c.queueEvent(Event{Kind: kind, Range: r})
+		if r.End == Infinity { // Another route or log may still supply the rest.
+			continue
+		}
+		if c.queueEvent(Event{Kind: kind, Range: r}); kind == EventLoss {
+			c.reportedLossEnd = getLater(c.reportedLossEnd, r.End)
 		}
 	}
 	c.viewer.track.requestReview()

@@ -103,3 +103,20 @@ func TestStalledRouteOfAnAnnouncedLogGivesAResult(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestSkipDoesNotEraseAReportedLoss(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.viewer.link.remote.holdsRecords = true
+	p.publisher.writeGroups(2, 1)
+	for _, lost := range []Range{{End: Position{Group: 1}}, {Position{Group: 1}, Infinity}} {
+		require.NoError(t, p.viewer.link.HandleMessage(Unavailable{Subscription: 1, Ranges: RangeSet{lost}}))
+	}
+	p.advanceTime(2 * RetryInterval)
+	require.Len(t, p.viewer.listEvents(EventLoss), 1)
+	p.viewer.isStalled, p.viewer.link.remote.holdsRecords = true, false
+	p.publisher.writeGroups(140, 1)
+	p.viewer.isStalled = false
+	p.publisher.completeAndExit(p.origin)
+	require.NotEmpty(t, p.viewer.listEvents(EventSkip))
+	require.Equal(t, []Result{ResultMissing}, p.viewer.getReception().results)
+}

@@ -107,7 +107,9 @@ func (c *cursor) startProgress(r *replica) *progress {
 		c.lateStart = lateStart{replica: r}
 		return nil
 	}
-	c.finishEarlierLogs(r)
+	if !c.seeksPreviousLog() { // The history then has later logs too.
+		c.finishEarlierLogs(r)
+	}
 	c.findPreviousLog(r)
 	for _, earlier := range c.viewer.cursors[:slices.Index(c.viewer.cursors, c)] {
 		// Its own query for the next log could find a later one, which would then precede r.

@@ -141,7 +141,7 @@ func TestSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
 // a late answer with several completed logs, or after one whose start the publisher had evicted.
 func TestRecordedSchedulesOfSubscribeCalls(t *testing.T) {
 	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
-	for _, seed := range []uint64{3069965, 3070298, 3094210, 3100758, 3101427, 10176569} {
+	for _, seed := range []uint64{3069965, 3070298, 3094210, 3100758, 3101427, 10176569, 20015080} {
 		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
 	}
 }
