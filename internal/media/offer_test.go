@@ -261,3 +261,14 @@ func TestViewerThatFinishesATrimmedLogOnAnotherRouteDoesNotFailThePublisher(t *t
 	h.advanceAndExit(Retention + RetryInterval)
 	h.requireDelivery()
 }
+
+func TestRequestForAnExpiredStartDoesNotFailThePublisher(t *testing.T) {
+	h := newHandover(t, 2, true, Preferences{})
+	h.publisher.writeGroups(2, handoverObjectBytes)
+	h.advanceTime(Retention + 2*steadyReviewInterval)
+	later := h.addEdgeViewer(ViewerConfig{HasStart: true, Preferences: Preferences{MaxLatency: MaxSuccessorDelay}})
+	h.writeTrack()
+	require.NotEmpty(t, later.listEvents(EventLoss))
+	require.Equal(t, makeReception(4+handoverObjectCount, ResultComplete), h.viewer.getReception())
+	require.Equal(t, ResultComplete, h.publisher.GetResult())
+}

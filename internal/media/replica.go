@@ -283,8 +283,8 @@ func (r *replica) releaseIfExpired() bool {
 	return true
 }
 
-// combinePreferences returns preferences that satisfy all readers. A relay states a maximum
-// latency only once its readers need no more of an ended log. The origin then keeps the publisher no longer for it.
+// combinePreferences returns preferences that satisfy all readers. A relay states a maximum latency only
+// for isBackfillOptional, or once its readers need no more of an ended log. The publisher then need not wait for it.
 func (r *replica) combinePreferences() Preferences {
 	hasEndedLog := r.hasEndRecord() && r.node.now-r.endTime >= RetryInterval && len(r.listNeededRanges()) == 0
 	combined, canSkip := Preferences{IsOrdered: true}, r.node.config.ForwardsMaxLatency
@@ -297,8 +297,24 @@ func (r *replica) combinePreferences() Preferences {
 	if !canSkip {
 		combined.MaxLatency = 0
 	}
-	if hasEndedLog && r.node.isRelay() && !slices.ContainsFunc(r.readers, (*reader).needsAllRecords) {
-		combined.MaxLatency = maxAcknowledgementDelay
+	if r.node.isRelay() && (hasEndedLog && !slices.ContainsFunc(r.readers, (*reader).needsAllRecords) || r.isBackfillOptional()) {
+		combined.MaxLatency = nominalMaxLatency
 	}
 	return combined
+}
+
+// isBackfillOptional reports whether earlier groups of an ordered log are lacking, but only to readers with
+// a maximum latency, such as one that has named an expired start. Their request must not fail the publisher.
+func (r *replica) isBackfillOptional() (isOptional bool) {
+	if !r.header.Properties.IsOrdered {
+		return false
+	}
+	for _, d := range r.readers {
+		if len(r.subtractKnown(d.pending.Intersect(RangeSet{{End: r.head.GetGroupStart()}}))) > 0 {
+			if isOptional = d.preferences.MaxLatency > 0; !isOptional {
+				return false
+			}
+		}
+	}
+	return isOptional
 }

@@ -217,9 +217,15 @@ func (w *Writer) handleEviction(record Record) {
 
 // handleLoss is called with ranges that a subscriber has requested in vain.
 func (w *Writer) handleLoss(lost RangeSet) {
-	written := Range{Position{Group: w.replica.header.FirstGroup}, w.next}
-	isDue := w.replica.header.Properties.IsOrdered && lost.Overlaps(written) // Its viewers skip nothing.
-	w.hasLostObject = w.hasLostObject || isDue || len(lost.Intersect(w.discarded)) > 0
+	w.hasLostObject = w.hasLostObject || len(lost.Intersect(w.discarded)) > 0
+}
+
+// hasLostOrderedRecord reports whether a reader that skips nothing has requested an evicted record of an ordered log.
+func (w *Writer) hasLostOrderedRecord() bool {
+	r := w.replica
+	return r.header.Properties.IsOrdered && slices.ContainsFunc(r.readers, func(d *reader) bool {
+		return d.preferences.MaxLatency == 0 && d.pending.Intersect(w.ListEvictedRanges()).Overlaps(Range{Position{Group: r.header.FirstGroup}, w.next})
+	})
 }
 
 func (w *Writer) handleAcknowledgement(origin *Session, message Acknowledgement) {
@@ -233,6 +239,7 @@ func (w *Writer) handleAcknowledgement(origin *Session, message Acknowledgement)
 func (w *Writer) reviewState() {
 	r := w.replica
 	if !w.canRefetch || r.hasEnded() {
+		w.hasLostObject = w.hasLostObject || w.hasLostOrderedRecord()
 		r.reportLoss(r.evicted)
 	} else if len(w.ListMissingRanges()) > 0 {
 		callIfSet(w.onChange)
