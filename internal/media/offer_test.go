@@ -272,3 +272,20 @@ func TestRequestForAnExpiredStartDoesNotFailThePublisher(t *testing.T) {
 	require.Equal(t, makeReception(4+handoverObjectCount, ResultComplete), h.viewer.getReception())
 	require.Equal(t, ResultComplete, h.publisher.GetResult())
 }
+
+// A change of route counts as an interruption, for which a draining origin waits longer than a default drain lasts.
+func TestDrainingOriginDoesNotWaitForAViewerThatHasChangedItsRoute(t *testing.T) {
+	const drainTimeout = 1500 * time.Millisecond
+	p := newTestPath(t, ViewerConfig{})
+	p.edge.routeThrough(p.origin)
+	p.publisher.writeGroups(2, 10)
+	p.origin.SetDraining()
+	p.publisher.End(EndLeft, 0)
+	p.advanceTime(drainTimeout)
+	require.Equal(t, makeReception(4, ResultComplete), p.viewer.getReception())
+	var violation error
+	if p.publisher.GetResult() == ResultPending {
+		violation = errors.New("the origin has not acknowledged the log, although its only viewer has all of it")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
