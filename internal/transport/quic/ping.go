@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// minPingPayloadBytes makes a packet long enough to get a stateless reset, whatever the length of its connection ID.
+	// minPingPayloadBytes makes a packet long enough to get a stateless reset from a relay of version 0.4 too, whatever the length of its connection ID.
 	minPingPayloadBytes = resetBytes - tagBytes - 2
 	// minFullPacketBytes is MaxDatagramBytes less what a sender leaves unused although it has further data.
 	minFullPacketBytes = 1000

@@ -10,7 +10,7 @@ import (
 const (
 	resetTokenBytes = 16
 	minResetBytes   = 21
-	// resetBytes is the size of a stateless reset. Only longer datagrams get one, which prevents loops.
+	// resetBytes is the maximum size of a stateless reset. Each is shorter than the datagram that it answers, so a loop ends (RFC 9000, section 10.3.3).
 	resetBytes = 42
 )
 
@@ -27,11 +27,12 @@ func (k *ResetKey) deriveToken(connectionID []byte) []byte {
 // connection: a stateless reset or a version negotiation. It is shorter than that datagram.
 func (c *Config) AppendStatelessResponse(output []byte, header *Header, datagramBytes int) []byte {
 	switch {
-	case header.packetType == packetShort && datagramBytes > resetBytes:
-		var unpredictable [resetBytes - resetTokenBytes]byte
-		rand.Read(unpredictable[:])
+	case header.packetType == packetShort && datagramBytes > minResetBytes:
+		var buffer [resetBytes - resetTokenBytes]byte
+		unpredictable := buffer[:min(datagramBytes-1, resetBytes)-resetTokenBytes]
+		rand.Read(unpredictable)
 		unpredictable[0] = unpredictable[0]&^longHeaderBit | fixedBit
-		return append(append(output, unpredictable[:]...), c.ResetKey.deriveToken(header.DestinationID)...)
+		return append(append(output, unpredictable...), c.ResetKey.deriveToken(header.DestinationID)...)
 	case header.packetType == packetOtherVersion && header.version != 0 && datagramBytes >= MaxDatagramBytes:
 		output = append(output, longHeaderBit|fixedBit, 0, 0, 0, 0)
 		return binary.BigEndian.AppendUint32(appendShortBytes(appendShortBytes(output, header.SourceID), header.DestinationID), version1)

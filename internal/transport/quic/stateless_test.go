@@ -2,23 +2,23 @@ package quic
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // A viewer of another implementation sends only ACK and PING, in about 30 bytes. RFC 9000, 10.3 allows resets from 21 bytes on.
-func TestSmallPacketOfAnUnknownConnectionGetsAStatelessReset(t *testing.T) {
-	config, datagram := newConnectionPair(t, time.Millisecond).listenerConfig, bytes.Repeat([]byte{fixedBit}, 30)
-	header, isValid := config.ParseHeader(datagram)
-	require.True(t, isValid)
-	var violation error
-	if len(config.AppendStatelessResponse(nil, &header, len(datagram))) < minResetBytes {
-		violation = errors.New("a datagram of 30 bytes gets no reset")
+func TestSmallPacketOfAnUnknownConnectionGetsAShorterStatelessReset(t *testing.T) {
+	config := newConnectionPair(t, time.Millisecond).listenerConfig
+	for datagramBytes, expectedBytes := range map[int]int{21: 0, 22: 21, 30: 29, 43: 42, 1200: 42} {
+		header, isValid := config.ParseHeader(bytes.Repeat([]byte{fixedBit}, datagramBytes))
+		require.True(t, isValid)
+		reset := config.AppendStatelessResponse(nil, &header, datagramBytes)
+		require.Len(t, reset, expectedBytes)
+		if expectedBytes > 0 {
+			require.Equal(t, config.ResetKey.deriveToken(header.DestinationID), reset[expectedBytes-resetTokenBytes:])
+			require.EqualValues(t, fixedBit, reset[0]&(longHeaderBit|fixedBit))
+		}
 	}
-	testsupport.ExpectFailure(t, violation)
 }
