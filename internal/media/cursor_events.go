@@ -121,7 +121,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 		c.handleEnd(record)
 		return Event{}, false
 	}
-	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code}
+	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code, IsAssumed: record.IsAssumed}
 	if record.Kind == RecordObject {
 		if c.splicedLog != 0 && c.question.IsContradictedBy(&record) {
 			c.startNewRun()

@@ -41,4 +41,5 @@ type Event struct {
 	OvertakesResults bool
 	IsRepeated       bool // The viewer has passed this object under an earlier ShownID.
 	MayBeRepeated    bool // The viewer has passed this position in another log, and one of the two is unverified.
+	IsAssumed        bool // For EventEmpty. See Record.IsAssumed.
 }

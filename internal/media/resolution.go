@@ -174,10 +174,17 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 		return r.header.ID != c.question.Log
 	case c.seeksPreviousLog():
 		return r.endTime >= c.dueTime
+	case c.needsRunningLog(r):
+		return false
 	case r.isStopped && c.question.ResumeGroup == 0: // It may have been produced for others, before this announcement.
 		return r.endTime >= min(c.startTime, c.dueTime)
 	}
 	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
+}
+
+// needsRunningLog reports whether the publisher has continued since an adapter stopped r. Only the next log can supply the viewer's start from it.
+func (c *cursor) needsRunningLog(r *replica) bool {
+	return r.isStopped && r.header.IsUnverified && c.isFollowed && c.viewer.hasExplicitStart()
 }
 
 // finishEarlierLogs reads the rest of the logs that the viewer left at a takeover, if their publisher has now returned with next.
@@ -224,5 +231,7 @@ func (c *cursor) skipLog(r *replica, p *progress) {
 	if c.question.Log == r.header.ID {
 		c.retryTime = r.node.now + RetryInterval
 	}
-	c.question.Log = r.header.ID
+	if c.question.Log = r.header.ID; c.needsRunningLog(r) {
+		c.question.ResumeGroup = 0 // With a Log, it would state that the publisher has reached that group.
+	}
 }

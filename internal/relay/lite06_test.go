@@ -219,6 +219,8 @@ func TestMoveOfAPublisherContinuesItsSubscriptions(t *testing.T) {
 		viewer.waitForNumber(t, int(track.frameCount.Load())+30)
 		assert.Equal(t, []string{active}, o.getEvents("live/a"))
 		assert.NoError(t, viewer.getEnd())
+		fetch := v1.Fetch{TrackRequest: v1.TrackRequest{Broadcast: "live/a", Track: numberedTrackName}, Sequence: 1}
+		assert.Equal(t, "3@9009 4@12012 5@15015 EOF", session.describeFrames(openScriptedStream(t, session, v1.Lite06.AppendFetch([]byte{v1.StreamFetch}, fetch))))
 	})
 }
 

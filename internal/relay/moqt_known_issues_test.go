@@ -16,9 +16,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
-// settleDelay exceeds the time for which an origin awaits the rest of a group.
-const settleDelay = 3 * time.Second
-
 // expectDifference ends the test of a known issue, which must give exactly the result known instead of expected.
 func expectDifference[Value any](t *testing.T, expected, known, actual Value) {
 	t.Helper()
@@ -40,59 +37,22 @@ func expectBrokenPromise(t *testing.T, isKept bool, description string) {
 	testsupport.ExpectFailure(t, violation)
 }
 
-// listDeliveries returns, sorted, what subscriptions and fetches have delivered after settleDelay.
-func (p *moqtPeer) listDeliveries() (subscribed, fetched []string) {
-	time.Sleep(settleDelay)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return slices.Sorted(slices.Values(p.subscribed)), slices.Sorted(slices.Values(p.fetched))
-}
-
-func runOnMoQTTrack(t *testing.T, answer moqt.Message, run func(t *testing.T, m *moqtTrack)) {
-	virtualnet.RunTest(t, func(t *testing.T) { run(t, startMoQTTrack(t, moqt.Draft22, answer)) })
-}
-
-func TestMoQTObjectThatReopensItsGroupReachesALiteViewer(t *testing.T) {
-	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
-		viewer := m.edge.subscribeVideo("live/x")
-		for id := range uint64(3) {
-			time.Sleep(time.Second)
-			require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{ID: id}, id).Close())
-		}
-		m.finishTrack(3)
-		err := viewer.waitForEnd()
-		expectBrokenPromise(t, len(viewer.getFrames()) == 3 || err != nil, "the track has ended cleanly without its later objects")
-	})
-}
-
-func TestMoQTGroupBelowTheFirstIsDeliveredOrReported(t *testing.T) {
-	runOnMoQTTrack(t, moqt.Message{Parameters: moqt.Parameters{Largest: &moqt.Location{Group: 5}}}, func(t *testing.T, m *moqtTrack) {
-		m.sendFill(t, makeMoQTObject(5, 0))
-		m.downstream.expectMessage(moqt.TypeSubscribeOK)
-		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 3, IsGroupEnd: true}, 0).Close())
-		m.finishTrack(2)
-		code := m.downstream.expectMessage(moqt.TypePublishDone).Code
-		subscribed, _ := m.viewer.listDeliveries()
-		expectBrokenPromise(t, slices.Contains(subscribed, "3/0 #0 3.0") || code != moqt.DoneTrackEnded, "TRACK_ENDED follows without group 3")
-	})
-}
-
-func TestFirstMoQTViewerLearnsTheLargestObject(t *testing.T) {
+func TestFirstMoQTViewerLearnsTheLargestObjectWithoutAFill(t *testing.T) {
 	largest := &moqt.Location{Group: 5, Object: 2}
 	runOnMoQTTrack(t, moqt.Message{Parameters: moqt.Parameters{Largest: largest}}, func(t *testing.T, m *moqtTrack) {
-		expectDifference(t, largest, nil, m.downstream.expectMessage(moqt.TypeSubscribeOK).Parameters.Largest)
+		expectDifference(t, largest, &moqt.Location{Group: 5}, m.downstream.expectMessage(moqt.TypeSubscribeOK).Parameters.Largest)
 	})
 }
 
-func TestResetOfAMoQTSubgroupLeavesTheOthersComplete(t *testing.T) {
+func TestFetchOfAnOpenMoQTGroupMarksTheIDsOfALaggingSubgroup(t *testing.T) {
 	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
-		base, enhancement := m.publisher.writeSubgroup(moqt.Subgroup{}, 0, 2), m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
-		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #2 0.2", "0/1 #1 0.1")
-		require.NoError(t, base.Close())
-		enhancement.CancelWrite(0)
-		m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0)
-		subscribed, _ := m.viewer.listDeliveries()
-		expectDifference(t, []string{"0/0 FIN", "0/1 reset", "1/0 #0 1.0"}, []string{"0/0 reset", "0/1 reset", "1/0 #0 1.0"}, subscribed)
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 0, 2, 4)
+		m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #2 0.2", "0/0 #4 0.4", "0/1 #1 0.1")
+		m.viewer.openRequest(makeMoQTFetch("live/x", 0, 0))
+		_, fetched := m.viewer.listDeliveries()
+		known := []string{"0/0 #0 0.0", "0/0 #2 0.2", "0/0 #4 0.4", "0/1 #1 0.1", "FIN"}
+		expectDifference(t, append(slices.Clone(known), "unknown up to group 0"), known, fetched)
 	})
 }
 
@@ -121,18 +81,6 @@ func TestExpiredMoQTObjectIsNotServed(t *testing.T) {
 func TestMandatoryMoQTPropertyIsRefusedAsAnExtension(t *testing.T) {
 	runOnMoQTTrack(t, moqt.Message{Properties: moqt.MakePairs(moqt.Pair{Type: 0x4000})}, func(t *testing.T, m *moqtTrack) {
 		expectDifference(t, moqt.ErrorUnsupportedExtension, uint64(moqt.ErrorNotSupported), m.downstream.expectMessage(moqt.TypeRequestError).Code)
-	})
-}
-
-func TestFetchFromAStoppedMoQTTrackReachesThePublisher(t *testing.T) {
-	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
-		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0).Close())
-		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 FIN")
-		m.downstream.Cancel()
-		time.Sleep(2 * settleDelay)
-		m.viewer.openRequest(makeMoQTFetch("live/x", 3, 4))
-		time.Sleep(settleDelay)
-		expectBrokenPromise(t, len(m.publisher.requests) > 0, "the relay answers from its stopped log")
 	})
 }
 

@@ -75,7 +75,7 @@ func TestMoQTInputAfterTheAssumedEndOfItsGroup(t *testing.T) {
 		later := m.publisher.writeSubgroup(moqt.Subgroup{Group: 2}, 0)
 		m.viewer.waitForObjects("2/0 #0 2.0")
 		m.viewer.openRequest(makeMoQTFetch("live/x", 1, 1)).expectMessage(moqt.TypeFetchOK)
-		m.viewer.waitForFetched()
+		m.viewer.waitForFetched("unknown up to group 1") // It arrives below.
 
 		m.finishTrack(4) // It overtakes two streams.
 		require.NoError(t, later.Close())

@@ -146,6 +146,9 @@ func (f *fetch) isRelative() bool {
 func (f *fetch) openViewer() {
 	start := media.Position{Group: min(f.locations.Start.Group, media.MaxNumber-1)}
 	f.replaceViewer(media.ViewerConfig{Start: start, HasStart: !f.isRelative()})
+	if end := f.locations.End.Group; !f.isRelative() && end < media.MaxNumber { // An origin fetches only the last groups of an unbounded range.
+		f.viewer.SetEnd(media.Position{Group: end + 1})
+	}
 }
 
 func (f *fetch) handleEvent(event *media.Event) {
@@ -162,7 +165,11 @@ func (f *fetch) handleEvent(event *media.Event) {
 		f.entries = append(f.entries, fetchEntry{o.Location, event.Range.Start.Index, event.Object})
 		f.addCollectedBytes((&media.Record{Object: event.Object}).GetCachedBytes())
 	case event.Kind == media.EventEmpty && event.Reason != media.EndFailed:
-		f.uncovered.Remove(event.Range)
+		if start := event.Range.Start; !event.IsAssumed {
+			f.uncovered.Remove(event.Range)
+		} else if start.Index > 0 { // A group that has not arrived may exist.
+			f.uncovered.Remove(event.Range.Intersect(media.Range{Start: start, End: start.GetNextGroup()}))
+		}
 	case event.Kind == media.EventResult && f.info == nil:
 		f.failRequest(transport.CodeNoRoute)
 	case event.Kind == media.EventResult, event.Kind == media.EventStart:
@@ -181,6 +188,9 @@ func (f *fetch) addCollectedBytes(byteCount int) {
 }
 
 func (f *fetch) handleStart(info *media.LogInfo) {
+	if info.Head.Index == 0 && info.IsPartial && len(info.Properties.Extensions) > 0 { // The publisher has stated an object of that group.
+		info.Head = media.Position{Group: info.FirstGroup, Index: 1}
+	}
 	head, r := info.Head, &f.locations
 	switch isAhead := head.Index == 0 || r.Start.Group > head.Group; {
 	case isAhead && info.Age < youngLogAge && !info.HasEnded:
@@ -227,6 +237,7 @@ func (f *fetch) addUnknownRanges() {
 	addEnd := func(group uint64) {
 		f.entries = append(f.entries, fetchEntry{Location: moqt.Location{Group: group, Object: media.MaxNumber}})
 	}
+	f.addUnknownGaps()
 	for _, r := range f.uncovered {
 		if r.End.Index > 0 {
 			r.End = r.End.GetNextGroup()
@@ -239,6 +250,24 @@ func (f *fetch) addUnknownRanges() {
 			addEnd(r.Start.Group)
 		} else if !r.IsEmpty() {
 			addEnd(r.End.Group - 1)
+		}
+	}
+}
+
+// addUnknownGaps marks the gaps between the object IDs of each incomplete group, since a subgroup that was cut may have had those.
+func (f *fetch) addUnknownGaps() {
+	present := map[moqt.Location]bool{}
+	var incomplete []moqt.Location
+	for _, entry := range f.entries {
+		if f.uncovered.Overlaps(media.Range{Start: media.Position{Group: entry.Group}, End: media.Position{Group: entry.Group + 1}}) {
+			if present[entry.Location] = true; entry.object != nil && entry.Object > 0 {
+				incomplete = append(incomplete, entry.Location)
+			}
+		}
+	}
+	for _, location := range incomplete {
+		if location.Object--; !present[location] && f.locations.Contains(location) {
+			f.entries = append(f.entries, fetchEntry{Location: location})
 		}
 	}
 }

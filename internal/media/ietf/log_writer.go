@@ -16,6 +16,7 @@ const maxClosedGroups = 256
 var (
 	errGroupLimit = errors.New("a group ID is not below 2^62-1")
 	errLateObject = errors.New("its group has ended")
+	errLowerGroup = errors.New("its group precedes the one in which the subscription has begun")
 )
 
 // logWriter puts the objects of an upstream into its log, and decides when a group has ended. MoQT need not say so.
@@ -34,6 +35,7 @@ type logWriter struct {
 	gapTime time.Duration
 
 	hasDatagram, isFirstGroupPartial bool
+	hasDroppedGroup                  bool // Input has arrived for a group that the log cannot take.
 	// hasSimpleGroup is set once a group has had only one stream, and hasSubgroups once one has had several.
 	hasSimpleGroup, hasSubgroups bool
 }
@@ -66,9 +68,14 @@ func (u *upstream) openGroup(number uint64) *group {
 		u.logProblem("refused a track", errGroupLimit)
 		u.failTrack(transport.CodeProtocolViolation)
 		return nil
-	case number < u.firstGroup: // It is outside the filter.
+	case number < u.firstGroup: // No viewer starts before firstGroup. Only the rest of the previous group, which may be in flight at first, is not due.
+		if number+1 < u.firstGroup || u.getTime() >= u.startTime+drainTimeout {
+			u.hasDroppedGroup = true
+			u.logProblem("dropped an object", errLowerGroup)
+		}
 		return nil
 	case u.begun.Contains(start):
+		u.hasDroppedGroup = true
 		u.logProblem("dropped an object", errLateObject)
 		return nil
 	}
@@ -122,6 +129,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 		g.finishSubgroup(o.Subgroup)
 	}
 	o.finished, g.finishedSubgroups = g.finishedSubgroups, g.finishedSubgroups[:0]
+	u.fill.hasReachedLargest = u.fill.hasReachedLargest || o.Compare(u.fill.largest) >= 0
 	u.writeRecord(media.MakeObjectRecord(g.next, encodeObject(o, u.timescale)))
 	g.next.Index++
 	u.session.config.OnObject()
@@ -167,7 +175,7 @@ func (u *upstream) reviewGroups() {
 func (u *upstream) closeGroup(g *group, isFinal bool) {
 	record := media.MakeEmptyRecord(g.next, g.next.GetNextGroup())
 	if record.IsAssumed, record.Code = !isFinal, g.markerCode; g.isAbandoned {
-		record.Reason = media.EndFailed
+		record.Reason, record.Code = media.EndFailed, encodeFinishedMask(g.finishedSubgroups)
 	}
 	if g.isLost { // Viewers are told at the end of the log, or skip the group at their maximum latency.
 		isFinal = true
@@ -203,7 +211,7 @@ func (u *upstream) settleLog(isWhole, isCounted bool) {
 		u.closeGroup(g, isCounted)
 	}
 	u.settleGaps()
-	if last := u.groups[max(u.endGroup, 1)-1]; !isWhole || last != nil && last.isLost {
+	if last := u.groups[max(u.endGroup, 1)-1]; !isWhole || u.hasDroppedGroup || last != nil && last.isLost {
 		tail := media.Position{Group: min(max(u.endGroup, u.firstGroup), media.MaxNumber-1), Index: 1}
 		u.writeRecord(media.MakeEmptyRecord(tail, tail.GetNextGroup()))
 	}

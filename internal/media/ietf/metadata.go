@@ -1,11 +1,13 @@
 package ietf
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -17,7 +19,7 @@ const (
 	flagDatagram       = 1 << iota
 	flagGroupEnd       // See moqt.Object.IsGroupEnd.
 	flagFirstObject    // Of its subgroup.
-	flagFollowsUnknown // The origin lacks the group's earlier objects.
+	flagFollowsUnknown = lite.FlagFollowsUnknown
 )
 
 // maxFinishedBytes keeps the metadata within what media allows beside moqt.MaxPropertiesBytes.
@@ -118,6 +120,34 @@ func decodeMarker(group, code uint64) *logObject {
 		Location: moqt.Location{Group: group, Object: code >> markerIDShift}, Subgroup: code & (1<<markerIDShift - 1) >> markerSubgroupShift,
 		Priority: uint8(code >> markerPriorityShift), HasPriority: true, IsDatagram: code&markerDatagram != 0, Status: moqt.StatusEndOfGroup,
 	}}
+}
+
+// maxMaskedSubgroups is the number of subgroup IDs that fit the Code of an abandoned group's RecordEmpty. Bit 0 is clear, unlike a marker's.
+const maxMaskedSubgroups = 60
+
+// encodeFinishedMask takes logObject.finished. A subgroup with a higher ID is reset with its group.
+func encodeFinishedMask(finished []byte) (code uint64) {
+	for id := range iterateSubgroupIDs(finished) {
+		if id < maxMaskedSubgroups {
+			code |= 2 << id
+		}
+	}
+	return code
+}
+
+func isInFinishedMask(code, id uint64) bool {
+	return code&1 == 0 && id < maxMaskedSubgroups && code&(2<<id) != 0
+}
+
+func iterateSubgroupIDs(finished []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for len(finished) > 0 {
+			id, byteCount := moqt.ParseVarint(finished)
+			if finished = finished[max(byteCount, 1):]; !yield(id) {
+				return
+			}
+		}
+	}
 }
 
 // encodeProperties keeps properties whole, after a byte that marks the log as one of MoQT.

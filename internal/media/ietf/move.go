@@ -35,7 +35,7 @@ func (u *upstream) writeRecord(record media.Record) {
 		if err := u.writer.WriteRecord(record); err != nil { // Viewers report the gap.
 			u.logProblem("dropped an object", err)
 		}
-	} else if m.held, m.heldBytes = append(m.held, record), m.heldBytes+record.GetCachedBytes(); m.hasReachedGroup || m.heldBytes > maxHeldBytes {
+	} else if m.held, m.heldBytes = append(m.held, record), m.heldBytes+record.GetCachedBytes(); m.hasReachedGroup && !u.awaitsFill() || m.heldBytes > maxHeldBytes {
 		u.openLog()
 	}
 }
@@ -51,9 +51,13 @@ func (u *upstream) openLog() *media.Writer {
 	return u.writer
 }
 
-// reviewMove takes a publisher whose groups stay below those before its move for a new run.
+// reviewMove takes a publisher whose groups stay below those before its move for a new run. Without a move, it starts a log that has waited for its fill.
 func (u *upstream) reviewMove() {
-	if m := &u.move; m.query.ResumeGroup > 0 && !m.hasReachedGroup && u.isDue(u.startTime+drainTimeout) {
+	if m := &u.move; m.query.ResumeGroup == 0 {
+		if u.writer == nil && !u.isClosed && !u.awaitsFill() {
+			u.openLog()
+		}
+	} else if !m.hasReachedGroup && u.isDue(u.startTime+drainTimeout) {
 		if u.endGroup > 0 && u.endGroup < m.query.ResumeGroup {
 			u.restartRun()
 		}

@@ -33,9 +33,7 @@ func (d *subscription) writeObject(o *logObject) {
 	if !d.isPaused && d.filter.Contains(o.Location) && (!o.IsDatagram || !d.sendDatagram(o)) {
 		d.writeToSubgroup(o)
 	}
-	for finished := o.finished; len(finished) > 0; {
-		id, byteCount := moqt.ParseVarint(finished)
-		finished = finished[max(byteCount, 1):]
+	for id := range iterateSubgroupIDs(o.finished) {
 		d.finishSubgroups(func(g *outgoingSubgroup) bool { return g.Group == o.Group && g.ID == id })
 	}
 }
@@ -93,6 +91,7 @@ func (d *subscription) openSubgroup(o *logObject) (index int) {
 // handleEmpty ends a group, after its End of Group object if it has one.
 func (d *subscription) handleEmpty(event *media.Event) {
 	if event.Reason == media.EndFailed {
+		d.finishSubgroups(func(g *outgoingSubgroup) bool { return g.endsIn(event.Range) && isInFinishedMask(event.Code, g.ID) })
 		d.cancelGroups(event.Range, transport.CodeCancelled)
 		return
 	}

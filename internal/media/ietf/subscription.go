@@ -32,7 +32,9 @@ type subscription struct {
 	largest    moqt.Location
 	hasLargest bool
 	joining    *moqt.Location
-	fetches    []*fetch // Its fills and joining fetches.
+	fetches    []*fetch     // Its fills and joining fetches.
+	last       passedObject // That of largest, if the viewer has passed it.
+	overlap    logOverlap
 
 	filter   moqt.Range
 	isPaused bool
@@ -103,13 +105,19 @@ func (d *subscription) handleStart(event *media.Event) {
 	previous, head, start := d.info, event.Info.Head, event.Range.Start
 	hasMoved := event.Publication.ID != d.logPublicationID
 	if d.info, d.logPublicationID = event.Info, event.Publication.ID; d.isAnswered {
-		if previous.ID != event.Log && !hasMoved && d.hasLargest && start.Group <= d.largest.Group {
-			d.finishTrack(moqt.DoneInternalError, "the publisher has restarted the track with the same group IDs")
+		if previous.ID != event.Log {
+			d.overlap = logOverlap{}
+			if !hasMoved && d.hasLargest && start.Group <= d.largest.Group {
+				d.overlap = logOverlap{isPresent: true, isAtStart: true, last: d.last}
+			}
 		}
 		return
 	}
+	if d.info.IsPartial && len(d.info.Properties.Extensions) > 0 { // The publisher has stated an object of that group, which the log may lack.
+		d.recordLargest(moqt.Location{Group: d.info.FirstGroup})
+	}
 	switch {
-	case head.Index == 0 || start.Group < head.Group: // All objects are from after the request.
+	case head.Index == 0 || start.Group < head.Group: // The viewer gets all objects of the log.
 		d.sendAnswer()
 	case len(d.info.Properties.Extensions) == 0:
 		d.largest, d.hasLargest = moqt.Location{Group: head.Group, Object: head.Index - 1}, true
@@ -236,8 +244,15 @@ func (d *subscription) handleObject(event *media.Event) {
 		d.finishTrack(moqt.DoneInternalError, "the publisher has restarted the track")
 		return
 	}
+	if d.overlap.isPresent && d.overlap.showsRestart(event, o.Location, d.largest) {
+		d.finishTrack(moqt.DoneInternalError, "the publisher has restarted the track with the same group IDs")
+		return
+	}
 	d.shownID = event.ShownID
-	if d.recordLargest(o.Location); !event.MayBeRepeated {
+	if d.recordLargest(o.Location); o.Location == d.largest {
+		d.last = passedObject{event.Range.Start, o.Location, event.Object}
+	}
+	if !event.MayBeRepeated {
 		d.writeObject(&o)
 	}
 }

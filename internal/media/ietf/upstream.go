@@ -61,7 +61,10 @@ type fill struct {
 	group     *group
 	requestID uint64
 	stream    *driver.Stream // That of a joining FETCH, or nil.
-	inputTime time.Duration
+	// startTime is that of the publisher's answer, which has stated largest.
+	startTime, inputTime time.Duration
+	largest              moqt.Location
+	hasReachedLargest    bool
 }
 
 func (b *Broadcast) addUpstream(trackName string, stream *driver.Stream) *upstream {
@@ -165,10 +168,6 @@ func (u *upstream) startLog(message *moqt.Message) {
 	}
 	u.logWriter = logWriter{header: &header, timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
 	u.canRefetch = u.onClose == nil || u.broadcast.HasNamespace.Load()
-	if u.move.query.ResumeGroup == 0 {
-		u.openLog()
-	}
-	u.reviewMove()
 	if previous := s.aliases[message.TrackAlias]; previous != nil && previous.drainTime != 0 {
 		previous.finishLog(true)
 	} else if previous != nil {
@@ -179,15 +178,16 @@ func (u *upstream) startLog(message *moqt.Message) {
 	if largest != nil {
 		g := u.openGroup(largest.Group)
 		if g.lacksStart = true; u.onClose == nil {
-			u.requestFill(g)
+			u.requestFill(g, *largest)
 		}
 	}
+	u.reviewMove()
 	s.reviewEarlyInputs()
 }
 
-func (u *upstream) requestFill(g *group) {
+func (u *upstream) requestFill(g *group, largest moqt.Location) {
 	s, f := u.session, &u.fill
-	f.isPending, f.group, f.inputTime = true, g, u.getTime()
+	f.isPending, f.group, f.largest, f.startTime, f.inputTime = true, g, largest, u.getTime(), u.getTime()
 	if g.openCount++; !s.config.Draft.HasFill {
 		f.requestID, f.stream = s.config.TakeRequestID(), s.driver.OpenStream(transport.PriorityDefault, driver.ReaderFunc(u.readFetchResponse))
 		s.fills[f.requestID] = u
@@ -196,6 +196,12 @@ func (u *upstream) requestFill(g *group) {
 		})
 	}
 	u.scheduleReview(f.inputTime + drainTimeout)
+}
+
+// awaitsFill reports whether the start of the log waits for the publisher's largest object, since viewers learn that from the head.
+func (u *upstream) awaitsFill() bool {
+	f := &u.fill
+	return u.move.query.ResumeGroup == 0 && f.isPending && !f.hasReachedLargest && !u.isDue(f.startTime+drainTimeout)
 }
 
 func (u *upstream) readFetchResponse(stream *driver.Stream) {
@@ -222,6 +228,7 @@ func (u *upstream) endFill() {
 	u.fill.group.openCount--
 	u.fill.group.inputTime = u.getTime()
 	u.reviewGroup(u.fill.group)
+	u.reviewMove()
 }
 
 func (u *upstream) startDrain() {

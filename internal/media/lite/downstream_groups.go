@@ -29,6 +29,9 @@ type groupOutput struct {
 	isOrdered       bool // The publisher prefers the oldest group first.
 	hasLoss         bool
 	writeTime       timing.Time
+	isFromMoQT      bool
+	// assumedGroups are the groups of a MoQT log whose streams were finished without the publisher's statement of their end.
+	assumedGroups media.RangeSet
 }
 
 type outgoingGroup struct {
@@ -38,6 +41,8 @@ type outgoingGroup struct {
 	timestamp  int64
 	timed      *timedOutput // Nil before moq-lite-07.
 	isFinished bool
+	// isEndAssumed is set while the FIN waits for a later group, because the group can be reopened.
+	isEndAssumed bool
 }
 
 // HandleTurn implements FlowHandler.
@@ -54,6 +59,7 @@ func (d *downstream) HandleTurn(maxBytes int) {
 			return
 		}
 		if maxBytes -= eventOverheadBytes; d.ranges != nil && d.handleRangeEvent(&event) {
+			d.recordAssumedSpan(&event)
 			continue
 		}
 		switch event.Kind {
@@ -61,7 +67,7 @@ func (d *downstream) HandleTurn(maxBytes int) {
 			maxBytes -= len(event.Object.Payload)
 			d.writeObject(&event)
 		case media.EventEmpty:
-			d.finishGroups(event.Range, event.Reason == media.EndFailed)
+			d.handleEmpty(&event)
 			d.reportAbsentGroups(event.Range)
 		case media.EventSkip:
 			d.cancelGroups(event.Range, transport.CodeGroupTooOld)
@@ -84,6 +90,8 @@ func (d *downstream) HandleTurn(maxBytes int) {
 func (d *downstream) switchLog(start *media.Event) {
 	out := &d.output
 	if d.end.departure = nil; out.log != start.Log {
+		d.finishAssumedGroups(media.Infinity.Group)
+		out.assumedGroups, out.isFromMoQT = nil, isMoQTLog(start.Info)
 		d.session.endDelivery(out.log, true)
 		d.session.beginDelivery(d.track, start.Log)
 		out.log, out.mayBeRenumbered = start.Log, out.log != 0 && start.Range.Start.Group == 0
@@ -105,6 +113,10 @@ func (d *downstream) writeObject(event *media.Event) {
 		out.sequenceOffset = out.endSequence - position.Group
 	}
 	out.mayBeRenumbered = false
+	if len(out.assumedGroups) > 0 && !event.IsRepeated && out.assumedGroups.Contains(position) {
+		d.reportLateObject(position)
+		return
+	}
 	sequence := position.Group + out.sequenceOffset
 	index := len(out.groups) - 1
 	for index >= 0 && out.groups[index].sequence != sequence {
@@ -114,21 +126,21 @@ func (d *downstream) writeObject(event *media.Event) {
 		if position.Index > 0 && position != out.start || event.MayBeRepeated && sequence < out.endSequence || sequence > v1.MaxVarint {
 			return
 		}
-		if d.ranges == nil {
+		if d.finishAssumedGroups(sequence); d.ranges == nil {
 			index = d.openGroup(sequence, position.Index)
 		} else if index = d.openTimedGroup(sequence, event); index < 0 || d.isClosed {
 			return
 		}
 	}
 	g := &out.groups[index]
-	if position.Index != g.nextIndex {
+	if position.Index != g.nextIndex || g.isFinished {
 		return
 	}
 	if d.report != nil && len(payload) > maxReportedFrameBytes {
 		d.reportOversizedFrame(position, len(payload))
 		return
 	}
-	if g.nextIndex, out.writeTime = g.nextIndex+1, d.getTime(); g.timed != nil {
+	if g.nextIndex, g.isEndAssumed, out.writeTime = g.nextIndex+1, false, d.getTime(); g.timed != nil {
 		d.writeTimedFrame(g, event)
 		return
 	}

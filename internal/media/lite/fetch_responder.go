@@ -10,13 +10,13 @@ import (
 // fetchResponder answers a FETCH. The answer has no header, so it is either exactly the requested frames or a reset.
 type fetchResponder struct {
 	singleRequest
-	flow       Flow
-	encoder    frameEncoder
-	log        media.LogID
-	requested  media.Range
-	next       media.Position
-	timestamp  int64
-	isFinished bool
+	flow                   Flow
+	encoder                frameEncoder
+	log                    media.LogID
+	requested              media.Range
+	next                   media.Position
+	timestamp              int64
+	isFromMoQT, isFinished bool
 }
 
 // HandleFetch takes over a fetch stream. request.Broadcast is absolute, and the caller has authorized it.
@@ -51,6 +51,8 @@ func (r *fetchResponder) HandleTurn(maxBytes int) {
 		case r.log == 0 && r.isOutdated(&event):
 		case event.Kind == media.EventStart:
 			r.handleStart(&event)
+		case event.Kind == media.EventObject && r.isFromMoQT && followsUnknownObjects(event.Object):
+			r.closeFetch(transport.CodeSourceDropped)
 		case event.Kind == media.EventObject && event.Range.Start == r.next:
 			maxBytes -= len(event.Object.Payload)
 			r.writeObject(event.Object)
@@ -82,10 +84,10 @@ func (r *fetchResponder) handleStart(start *media.Event) {
 		r.closeFetch(transport.CodeSourceDropped)
 	case start.Range.Start != r.next:
 		r.closeFetch(transport.CodeNotFound)
-	case r.next.Group > max(info.Head.Group, info.FirstGroup):
+	case r.next.Group > max(info.Head.Group, info.FirstGroup), info.Head.Index == 0 && !info.IsPartial:
 		r.timer.SetDeadline(s.host.GetTime() + gapTimeout)
 	}
-	r.log = start.Log
+	r.log, r.isFromMoQT = start.Log, isMoQTLog(info)
 	r.encoder.switchLog(s, feedKey{r.track, r.served.Publication.ID}, info.Properties)
 }
 

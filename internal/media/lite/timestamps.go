@@ -37,12 +37,13 @@ func (e *frameEncoder) switchLog(s *Session, key feedKey, properties media.Track
 	}
 }
 
-// encodePrefix updates timestamp, which is that of the stream's previous frame or 0. An object without one in a timed log repeats that.
+// encodePrefix updates timestamp, which is that of the stream's previous frame or 0. In a timed log, a MoQT object without one
+// repeats that. Any other has lost its timestamp on a hop of moq-lite-04, and gets the clock's.
 func (e *frameEncoder) encodePrefix(s *Session, object *media.Object, timestamp *int64) []byte {
 	prefix := s.adapter.scratch[:0]
 	if e.timescale != 0 {
 		previous := *timestamp
-		if e.usesClock {
+		if e.usesClock || !object.HasTimestamp && len(object.Extensions) == 0 {
 			*timestamp = int64(min((s.config.ClockOffset+s.host.GetTime()).Seconds()*float64(e.timescale), v1.MaxTimestamp))
 		} else if object.HasTimestamp {
 			*timestamp = object.Timestamp

@@ -109,6 +109,8 @@ func (u *upstream) hasTrackStream() bool { return u.track != nil && u.track.stre
 func (u *upstream) describeTrack(info *media.LogInfo) {
 	if info.Properties = u.track.properties; u.feed.session.sendsTrackRequests() && u.options.StartGroup == 0 && u.track.startGroup > 0 {
 		info.FirstGroup, info.IsPartial = u.track.startGroup-1, true
+	} else if u.feed.canFetch() && u.options.StartGroup > 1 {
+		info.IsPartial = true
 	}
 }
 
