@@ -30,3 +30,10 @@ The allowance `distant-standby` lost its example: 10,400 runs of that schedule, 
 
 The first version had a bug of its own, which a fault test showed in 10 of 40 runs. If the older publisher left during the gap at the origin, nothing asked the newer one again,
 although that end was the gate of other relays. Any end during the gap is now a gate too. `TestAbortedTakeoverOfALargeTableDoesNotReappear` no longer accepts a start within 250 ms of its end.
+
+A review of the change found that a block in the gap left the older publication served (`TestBlockDuringTheGapOfATakeoverEndsTheSubscriptions`).
+
+## Cost
+
+`BenchmarkMesh` on a busy host, alternately with d9f5f8de, in ns per relay and name: a start among 120 relays took 683 to 978 before and 912 to 930 after, and an end 525 to 752 and 707 to 768.
+Those are three runs before and two after, and include the other changes of the core. Names with one publisher take no new path. The cost of a storm of takeovers was not measured.

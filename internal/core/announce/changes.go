@@ -116,5 +116,10 @@ func (a *Announcer) hideIfBlocked(changed, current *claims.Publication) bool {
 		a.hidePublication(current, EndBlock)
 		a.queueEnd(current)
 	}
+	for p := range changed.IterateSiblings() {
+		if a.takeovers.Remove(p.Index); a.replaced.Remove(p.Index) { // It was still served.
+			a.HandleRouteChange(p)
+		}
+	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/blocklist"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -99,6 +100,22 @@ func TestSubscriptionsGetTheReplacedPublicationDuringTheGapOfATakeover(t *testin
 	distant.Unpublish("live")
 	m.AdvanceTime(nodetest.Step)
 	require.Nil(t, edge.Announcer.FindServed(name))
+}
+
+func TestBlockDuringTheGapOfATakeoverEndsTheSubscriptions(t *testing.T) {
+	m, name := nodetest.NewPath(t, 2, false), []byte("live")
+	edge, distant := m.Relays[0], m.Relays[1]
+	edge.GetEndpoint(distant).SetDelay(nodetest.Step)
+	edge.Publish("live")
+	edge.Announcer.SetSubscribed("live", true)
+	m.AdvanceTime(time.Second)
+	distant.Publish("live")
+	m.AdvanceUntil(time.Second, "the gap", func() bool { return edge.FindAnnounced("live") == nil })
+	edge.RouteChangeCount = 0
+	edge.Announcer.SetBlocklist(blocklist.New([]string{"live"}))
+	edge.Announcer.ReviewName(name)
+	require.Nil(t, edge.Announcer.FindServed(name))
+	require.NotZero(t, edge.RouteChangeCount)
 }
 
 // The move precedes the draining relay's first message about its drain, which a long drain-timeout delays.
