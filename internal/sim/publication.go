@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -17,6 +18,9 @@ const silenceDetectionTime = 1500 * time.Millisecond
 
 // maxGateLead is by how much a gate may precede that of the origin, for the promise on an end that is still in its client.
 const maxGateLead = timing.SlowPublisherLag / 2
+
+// delayedEndCondition accepts an end that waits in its client while it passes the gate of another relay than the origin.
+const delayedEndCondition = "delayed-end"
 
 type publicationKey struct {
 	name int
@@ -96,6 +100,7 @@ func (o *observer) checkStart(key publicationKey) {
 
 // checkConfirmation judges by the time at which a client has ended its name, however late that end arrives.
 // If the name has meanwhile become absent both here and at the origin, the publication must not start.
+// If it has only here, the run needs delayedEndCondition.
 func (o *observer) checkConfirmation(name int, client *publisher) {
 	s, origin := o.process.simulation, &client.process.observer
 	if client.endedAt == client.leftAt || !origin.isConnected || o.previous[name].id == 0 || origin.previous[name].id == 0 {
@@ -105,13 +110,13 @@ func (o *observer) checkConfirmation(name int, client *publisher) {
 	if origin.announced[name] == nil || origin == o {
 		originGate = origin.previous[name].endedAt
 	}
-	if s.options.judgesAllDelayedEnds {
-		originGate = gate
-	}
-	wasEndInTransit := client.endedAt+maxReadDelay < min(gate, originGate) && originGate < client.leftAt
-	if wasEndInTransit && originGate-gate <= maxGateLead && s.now-gate > 2*maxReadDelay {
+	switch {
+	case client.endedAt+maxReadDelay >= gate || s.now-gate <= 2*maxReadDelay:
+	case client.endedAt+maxReadDelay < originGate && originGate < client.leftAt && originGate-gate <= maxGateLead:
 		s.reportViolation(KindPublication, "%s starts %q, although its client ended it at %v and it was absent here at %v and at %s at %v",
 			o.process.name, s.names[name], client.endedAt, gate, client.process.name, originGate)
+	case gate < client.leftAt && !slices.Contains(s.Conditions, delayedEndCondition):
+		s.Conditions = append(s.Conditions, delayedEndCondition)
 	}
 }
 

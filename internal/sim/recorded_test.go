@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,14 +40,11 @@ func TestTakeoverStartsNoNameAfterBothDepartures(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "recorded/takeover-before-both-departures", 500))
 }
 
-// findDelayedEndViolation judges each end from the time at which its client has written it.
-func findDelayedEndViolation(generate func(seed uint64) Schedule, seedCount uint64) error {
-	for seed := range seedCount {
-		for _, violation := range Run(generate(seed), Options{judgesAllDelayedEnds: true}).Violations {
-			if violation.Kind == KindPublication {
-				return fmt.Errorf("seed %d has the violation %v", seed, violation)
-			}
-		}
+// findDelayedEnd describes the runs in which an end that waits in its client passes a gate, or returns nil.
+func findDelayedEnd(generate func(seed uint64) Schedule, seedCount int) error {
+	summary := runBatch(generate, seedCount, seedCount)
+	if seeds := slices.Concat(summary.failingSeeds[KindPublication], summary.conditionalSeeds[delayedEndCondition]); len(seeds) > 0 {
+		return fmt.Errorf("a publication starts after its client has ended it, with the seeds %v", seeds)
 	}
 	return nil
 }
@@ -54,11 +52,11 @@ func findDelayedEndViolation(generate func(seed uint64) Schedule, seedCount uint
 // A client ends its name before a relay's gate, and that end is delayed. The origin's gate is earlier, much later, or absent.
 func TestDelayedEndPassesNoGateOfAnyRelay(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, findDelayedEndViolation(generateLostEnd, 1500))
+	require.NoError(t, findDelayedEnd(generateLostEnd, 1500))
 }
 
 // The name has no other publisher, so its origin asks for no confirmation when the lease expires at a paused relay.
 func TestDelayedEndPassesNoGateThatAnExpiredLeaseHasSet(t *testing.T) {
 	recorded := readRunnableSchedule(t, filepath.Join("testdata", "recorded", "delayed-end-of-an-only-publisher.jsonl"))
-	testsupport.ExpectFailure(t, findDelayedEndViolation(func(seed uint64) Schedule { return Schedule{Seed: seed, Trace: recorded.Trace} }, 200))
+	testsupport.ExpectFailure(t, findDelayedEnd(func(seed uint64) Schedule { return Schedule{Seed: seed, Trace: recorded.Trace} }, 20))
 }

@@ -85,8 +85,6 @@ type Options struct {
 	Log io.Writer
 	// hasExactWallClocks makes a script easier to read.
 	hasExactWallClocks bool
-	// judgesAllDelayedEnds makes checkConfirmation ignore when the name became absent at the origin.
-	judgesAllDelayedEnds bool
 	// inspectProcess is called after each round.
 	inspectProcess func(inspected *process)
 }
