@@ -30,7 +30,8 @@ The review's reproduction of a stalled relay and the test of a slow link used th
 | Ask again, with the time of the call as an age of the log | Chosen. Each estimate of a log's start is late, so the error is towards earlier frames. |
 
 The second query needs no capability. It uses a field that version 0.4 ignores and forwards, and the reply uses one that 0.4 leaves at 0 and that only the asker gets.
-A node that gets 0 answers from the arrival times of its own cache if it can. Otherwise the result is unknown.
+A node that gets 0 answers from the arrival times of its own cache if it can. Otherwise the viewer estimates the group from the mean rate, rounds towards earlier frames, and reports `unverified`.
+The first version reported `unknown` there, which [failed calls that had every frame](bugs/late-answer-false-errors.md).
 Below 1 s the answer counts as timely, as it does for a relay of 0.3: without that limit each join would take two round trips.
 
 ## What the simulation found next

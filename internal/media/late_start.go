@@ -1,6 +1,7 @@
 package media
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,9 +14,13 @@ import (
 // maxJoinDelay is the time within which an answer counts as the state at the viewer's call.
 const maxJoinDelay = RetryInterval
 
+// lostStartGroup is the Answer.StartGroup of the last node on the route if it no longer knows the group. Version 0.4 answers with 0.
+const lostStartGroup = MaxNumber
+
 // lateStart is a cursor's state for the question where it starts in a log that is older than the viewer.
 type lateStart struct {
 	replica    *replica // Nil unless the question has been asked.
+	head       Position // That of the first answer.
 	isAnswered bool
 	group      uint64 // Answer.StartGroup.
 }
@@ -84,7 +89,7 @@ func (r *replica) findStartGroup(question Query) uint64 {
 	offset := time.Duration(min(question.ResumeGroup-1, uint64(maxAge/time.Millisecond))) * time.Millisecond
 	for _, b := range slices.Backward(r.blocks) {
 		if b.firstTime-r.startTime <= offset {
-			return min(b.start.Group+1, MaxNumber)
+			return min(b.start.Group+1, lostStartGroup)
 		}
 	}
 	// Either the log had no object yet, or its origin has fetched it only at its end. All of it is then a start that loses nothing.
@@ -94,13 +99,21 @@ func (r *replica) findStartGroup(question Query) uint64 {
 	return 0
 }
 
-// applyLateStart moves the start of p, which is new. It is unknown if that group has been evicted, or if only nodes of version 0.4 have it.
-func (c *cursor) applyLateStart(p *progress) {
-	if c.lateStart.group == 0 {
+// applyLateStart moves the start of p, which is new, in r.
+func (c *cursor) applyLateStart(r *replica, p *progress) {
+	start, wait := c.lateStart.head.GetGroupStart(), r.node.now-c.dueTime
+	switch group := c.lateStart.group; {
+	case group == lostStartGroup, group == 0 && wait >= Retention:
 		p.hasUnknownStart = true
-		return
+	case group == 0: // A node of version 0.4 has answered, so the log's mean rate must stand for the times of its groups.
+		groupCount := float64(r.head.Group - r.header.FirstGroup)
+		earlierCount := uint64(math.Ceil(groupCount * min(wait.Seconds()/(r.node.now-r.startTime).Seconds(), 1)))
+		p.hasAssumption, p.optionalEnd = true, start
+		start = getEarlier(start, Position{Group: r.head.Group - min(earlierCount, r.head.Group)})
+	default:
+		start = Position{Group: group - 1}
 	}
-	p.start = getEarlier(p.start, Position{Group: max(c.lateStart.group-1, p.header.FirstGroup)})
+	p.start = getEarlier(p.start, getLater(start, Position{Group: r.header.FirstGroup}))
 	p.limit = p.start
 }
 
@@ -119,3 +132,34 @@ func (c *cursor) findPreviousLog(r *replica) {
 
 // seeksPreviousLog reports whether findPreviousLog has inserted the cursor.
 func (c *cursor) seeksPreviousLog() bool { return c.question.Kind == QueryHead }
+
+// refuseExpiredLog returns the reply to a query for a log that the node does not have. previousEndTime is when that has ended at the latest.
+func (q *query) refuseExpiredLog(previousEndTime timing.Time) reply {
+	refusal := Refusal{IsAbsent: true}
+	if q.asksForStart() {
+		refusal.Code = 1 + uint64((q.track.node.now-previousEndTime)/time.Millisecond)
+	}
+	return reply{refusal: refusal}
+}
+
+// findPreviousEndTime returns when log has ended if it precedes a retained one, and otherwise the present time.
+func (s *Source) findPreviousEndTime(log LogID) timing.Time {
+	for _, w := range s.writers {
+		if log != 0 && w.replica.header.Previous == log {
+			return w.previousEndTime
+		}
+	}
+	return s.node.now
+}
+
+// handleExpiredLog ends a cursor that seeksPreviousLog. endAge is the Refusal.Code.
+func (c *cursor) handleExpiredLog(endAge uint64) {
+	switch wait := c.viewer.track.node.now - c.dueTime; {
+	case wait < Retention, endAge > 1+uint64(wait/time.Millisecond):
+		c.settleWith(Event{})
+	case endAge == 0: // A publisher of version 0.4 does not state it.
+		c.settleWith(Event{Kind: EventResult, Result: ResultUnverified})
+	default:
+		c.settleUnresolved()
+	}
+}

@@ -51,22 +51,60 @@ func TestLateAnswerStartsAtTheGroupThatWasNewestAtTheCall(t *testing.T) {
 	}
 }
 
-func TestLateAnswerGivesAnUnknownResultIfNoNodeStatesTheStart(t *testing.T) {
-	p := newTestPath(t, ViewerConfig{})
-	p.publisher.writeGroups(5, 1)
-	v := p.addBlockedViewer()
-	v.link.remote.editMessage = func(message Message) Message { // As from a relay of version 0.4.
-		if answer, isAnswer := message.(Answer); isAnswer && answer.Subscription == 0 {
-			answer.StartGroup = 0
-			return answer
+// removeNewAnswerFields makes a link behave as one from a relay of version 0.4.
+func removeNewAnswerFields(message Message) Message {
+	switch reply := message.(type) {
+	case Answer:
+		if reply.Subscription == 0 {
+			reply.StartGroup = 0
 		}
-		return message
+		return reply
+	case Refusal:
+		reply.Code = 0
+		return reply
 	}
-	p.publisher.writeGroups(40, 1)
-	v.link.isBlocked = false
-	p.advanceTime(RetryInterval)
-	p.publisher.completeAndExit(p.origin)
-	require.Equal(t, makeReception(2, ResultUnknown), v.getReception())
+	return message
+}
+
+func TestLateAnswerBesideThePreviousReleaseStartsAtAnEstimatedGroup(t *testing.T) {
+	for name, test := range map[string]struct {
+		groupCount     int
+		expectedResult Result
+	}{"retained": {40, ResultUnverified}, "expired": {400, ResultUnknown}} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPath(t, ViewerConfig{})
+			p.publisher.writeGroups(100, 1)
+			v := p.addBlockedViewer()
+			v.link.remote.editMessage = removeNewAnswerFields
+			p.publisher.writeGroups(test.groupCount, 1)
+			v.link.isBlocked = false
+			p.advanceTime(RetryInterval)
+			p.publisher.completeAndExit(p.origin)
+			require.Equal(t, []Result{test.expectedResult}, v.getReception().results)
+			if test.expectedResult == ResultUnverified {
+				require.InDelta(t, 2*(test.groupCount+1), v.getReception().objectCount, 2)
+			}
+		})
+	}
+}
+
+func TestLongWaitIsNoLossIfThePreviousLogEndedBeforeTheCall(t *testing.T) {
+	for _, isPreviousRelease := range []bool{false, true} {
+		p := newTestPath(t, ViewerConfig{})
+		p.viewer.Close()
+		p.publisher.End(EndStopped, 0)
+		p.advanceTime(RetryInterval)
+		v, expected := p.addBlockedViewer(), makeReception(2, ResultComplete)
+		if isPreviousRelease {
+			p.publisher.link.editMessage, expected = removeNewAnswerFields, makeReception(2, ResultUnverified, ResultComplete)
+		}
+		p.advanceTime(3 * Retention)
+		p.addEdgeViewer(ViewerConfig{})
+		v.link.isBlocked = false
+		p.publisher.writeGroups(1, 1)
+		p.publisher.completeAndExit(p.origin)
+		require.Equal(t, expected, v.getReception())
+	}
 }
 
 func TestLateAnswerIsPrecededByTheLogsThatWereStoppedDuringTheWait(t *testing.T) {

@@ -58,7 +58,7 @@ type Answer struct {
 	Log   LogInfo
 	// Subscription, if not 0, is that of the Query. It is now open, as after a Request for all groups from StartGroup on.
 	Subscription SubscriptionID
-	// StartGroup is for a QueryHead with a ResumeGroup: 1 plus the group that was the newest at that age, or 0 if that is unknown.
+	// StartGroup is for a QueryHead with a ResumeGroup: 1 plus the group that was the newest at that age, or lostStartGroup.
 	StartGroup uint64
 }
 
@@ -67,8 +67,10 @@ type Refusal struct {
 	Query QueryID
 	// IsAbsent means that the publication has no such log and starts none, which is no error. Otherwise Code is the error.
 	IsAbsent  bool
-	IsAssumed bool   // An adapter has inferred IsAbsent, so the result is ResultUnverified.
-	Code      uint64 // With IsAssumed, it is not 0 if the lack of a route gives the same refusal.
+	IsAssumed bool // An adapter has inferred IsAbsent, so the result is ResultUnverified.
+	// With IsAssumed, Code is not 0 if the lack of a route gives the same refusal. If a QueryHead with
+	// a ResumeGroup gets IsAbsent, it is 1 plus the milliseconds that have at least passed since the log ended.
+	Code uint64
 }
 
 // Preferences say how a subscriber's records are scheduled when it cannot take them all at once.

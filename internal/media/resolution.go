@@ -44,12 +44,16 @@ func (c *cursor) handleReply(outcome reply) {
 		c.handleHead(outcome)
 	case c.state == cursorSettled:
 	case c.awaitsLateStart():
-		c.lateStart.isAnswered, c.lateStart.group = true, outcome.startGroup
+		if c.lateStart.isAnswered, c.lateStart.group = true, outcome.startGroup; outcome.replica == nil {
+			c.lateStart.group = lostStartGroup
+		}
 		c.handleLog(c.lateStart.replica)
 	case outcome.replica != nil:
 		c.handleLog(outcome.replica)
 	case !outcome.refusal.IsAbsent:
 		c.handleReset(outcome.refusal.Code)
+	case c.seeksPreviousLog():
+		c.handleExpiredLog(outcome.refusal.Code)
 	case c.isFollowed:
 		c.startTime = c.viewer.track.node.now
 		c.dueTime, c.retryTime = c.startTime, c.startTime+RetryInterval
@@ -104,7 +108,7 @@ func (c *cursor) startProgress(r *replica) *progress {
 	c.inheritDueTime(r)
 	needsLateStart := c.needsLateStart(r)
 	if needsLateStart && c.lateStart.replica != r {
-		c.lateStart = lateStart{replica: r}
+		c.lateStart = lateStart{replica: r, head: r.head}
 		return nil
 	}
 	if !c.seeksPreviousLog() { // The history then has later logs too.
@@ -117,7 +121,7 @@ func (c *cursor) startProgress(r *replica) *progress {
 	}
 	p := c.viewer.addProgress(r, c.question.ResumeGroup)
 	if p.waitStartTime = c.dueTime; needsLateStart {
-		c.applyLateStart(p)
+		c.applyLateStart(r, p)
 	}
 	c.lateStart = lateStart{}
 	c.spliceLog(r, p)

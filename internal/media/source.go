@@ -45,6 +45,7 @@ type endedLog struct {
 	head      Position
 	tail      logTail
 	isStopped bool
+	endTime   timing.Time
 	// seriesIDs are those of this log and its predecessors that differ only in logNumberBits. One recurs after about 1,300.
 	seriesIDs []LogID
 }
@@ -86,7 +87,7 @@ func (s *Source) serveQuery(q *query) {
 		w.expectSubscriber()
 		q.deliverReply(reply{replica: w.replica})
 	case q.Kind != QueryCurrent || s.isClosed:
-		q.deliverReply(reply{refusal: Refusal{IsAbsent: true}})
+		q.deliverReply(q.refuseExpiredLog(s.findPreviousEndTime(q.Log)))
 	case !s.demandedTracks[q.Track.Name]:
 		if s.demandedTracks == nil {
 			s.demandedTracks = map[string]bool{}
@@ -149,6 +150,7 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 		w.seriesIDs = previous.seriesIDs
 	}
 	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
+	w.previousEndTime = previous.endTime
 	r.evicted.Add(Range{End: w.next})
 	s.writers = append(s.writers, w)
 	w.expectSubscriber()
@@ -163,7 +165,7 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 }
 
 func (s *Source) recordEndedLog(r *replica, reason EndReason) {
-	ended := endedLog{r.header.ID, r.head, r.writer.tail, reason == EndStopped, append(r.writer.seriesIDs, r.header.ID)}
+	ended := endedLog{r.header.ID, r.head, r.writer.tail, reason == EndStopped, s.node.now, append(r.writer.seriesIDs, r.header.ID)}
 	r.writer.seriesIDs = nil
 	if !ended.isStopped {
 		ended.tail.groupBytes = MaxNumber // No viewer has that tail, so each needs the end.

@@ -33,7 +33,9 @@ type Writer struct {
 	canRefetch bool
 	next       Position // Follows all written positions.
 	tail       logTail
-	seriesIDs  []LogID // See endedLog.
+	// previousEndTime is when the log of LogHeader.Previous ended.
+	previousEndTime timing.Time
+	seriesIDs       []LogID // See endedLog.
 
 	hasDemand     bool
 	hadReaders    bool        // At the last review.
