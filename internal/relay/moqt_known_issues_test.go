@@ -106,24 +106,79 @@ func TestSecondGoawayClosesAMoQTSession(t *testing.T) {
 	})
 }
 
-func TestMoQTPublisherThatRefusesTheFillMovesWithoutARestart(t *testing.T) {
+// moqtMove has a viewer between two relays, and a session of one publisher at each. The first has accepted the subscription.
+type moqtMove struct {
+	moqtTrack
+	first   *moqtPeer
+	watcher *observer
+}
+
+func runOnMoQTMove(t *testing.T, run func(t *testing.T, m *moqtMove)) {
 	virtualnet.RunTest(t, func(t *testing.T) {
 		relays, hopID := versionMixes["v2"].startRelays(t, "first", "edge", "next"), moqt.Pair{Type: moqt.OptionHopID, Number: 77}
 		linkPath(t, relays...)
-		watcher, first := relays[1].observeAll(), relays[0].connectMoQT(t, moqt.Draft18, hopID)
-		viewer := relays[1].connectMoQT(t, moqt.Draft18)
-		viewer.subscribeVideo("x", moqt.Parameters{})
-		first.publishNamespace("x")
-		first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
-		first.writeSubgroup(moqt.Subgroup{}, 0, 1)
-		viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		m := &moqtMove{watcher: relays[1].observeAll(), first: relays[0].connectMoQT(t, moqt.Draft18, hopID)}
+		m.viewer, m.publisher = relays[1].connectMoQT(t, moqt.Draft18), relays[2].connectMoQT(t, moqt.Draft18, hopID)
+		m.downstream = m.viewer.subscribeVideo("x", moqt.Parameters{})
+		m.first.publishNamespace("x")
+		m.first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+		m.downstream.expectMessage(moqt.TypeSubscribeOK)
+		run(t, m)
+	})
+}
 
-		next := relays[2].connectMoQT(t, moqt.Draft18, hopID)
-		next.publishNamespace("x")
-		next.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Parameters: moqt.Parameters{Largest: &moqt.Location{Object: 1}}})
-		next.acceptRequest(moqt.TypeFetch).Refuse(moqt.ErrorNotSupported)
-		next.writeSubgroup(moqt.Subgroup{}, 2, 3, 4)
+func (m *moqtMove) movePublisher(answer moqt.Message) {
+	m.publisher.publishNamespace("x")
+	m.upstream = m.publisher.acceptRequest(moqt.TypeSubscribe)
+	m.upstream.sendMessage(answer)
+}
+
+func TestMoQTPublisherThatRefusesTheFillMovesWithoutARestart(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		m.movePublisher(makeAnswerWithLargest(0, 1))
+		m.publisher.acceptRequest(moqt.TypeFetch).Refuse(moqt.ErrorNotSupported)
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 2, 3, 4)
 		time.Sleep(settleDelay)
-		expectDifference(t, []string{active}, []string{active, ended, active}, watcher.getEvents("x"))
+		expectDifference(t, []string{active}, []string{active, ended, active}, m.watcher.getEvents("x"))
+	})
+}
+
+func TestMoQTPublisherThatUsesPublishMovesWithinAGroup(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		publish := makeMoQTRequest(moqt.TypePublish, "x", "video")
+		publish.Parameters.Largest = &moqt.Location{Object: 1}
+		m.publisher.openRequest(publish)
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 2, 3, 4)
+		subscribed, _ := m.viewer.listDeliveries()
+		expectDifference(t, []string{"0/0 #2 0.2", "0/0 #3 0.3", "0/0 #4 0.4"}, []string{"0/0 #4 0.4"}, subscribed)
+	})
+}
+
+func TestMoQTPublisherWithALaggingSubgroupMovesWithoutALoss(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 2)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #2 0.2")
+		m.movePublisher(makeAnswerWithLargest(0, 2))
+		lagging := makeMoQTObject(0, 1)
+		lagging.Subgroup = 1
+		m.sendFill(t, makeMoQTObject(0, 0), lagging, makeMoQTObject(0, 2))
+		subscribed, _ := m.viewer.listDeliveries()
+		expectDifference(t, []string{"0/1 #1 0.1"}, []string{"0/0 #2 0.2"}, subscribed)
+	})
+}
+
+func TestMoQTPublisherIsAskedForTheGroupsOfItsOutage(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		m.movePublisher(makeAnswerWithLargest(3, 0))
+		m.sendFill(t, makeMoQTObject(3, 0))
+		subscribed, _ := m.viewer.listDeliveries()
+		require.Contains(t, subscribed, "3/0 #0 3.0")
+		expectBrokenPromise(t, len(m.publisher.requests) > 0, "the groups 1 and 2 are never requested")
 	})
 }
