@@ -228,6 +228,26 @@ func TestPauseOfAFollowedRelayDelaysNoEndPastFiveSeconds(t *testing.T) {
 	})
 }
 
+func TestEndAtAnOriginWhoseOnlyPeerHasFallenSilentIsTimely(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		m := startFollowedMesh(t, 2, false)
+		for pauseTime := 2 * time.Second; pauseTime < 4500*time.Millisecond; pauseTime += 100 * time.Millisecond {
+			name := pauseTime.String()
+			publisher := m.endpoints[1].publishNames("", name)
+			time.Sleep(4 * time.Second)
+			require.NoError(t, publisher.socket.Close())
+			time.Sleep(pauseTime)
+			m.endpoints[0].isPaused.Store(true)
+			m.setPartition(true, m.endpoints[0])
+			time.Sleep(5*time.Second - pauseTime)
+			require.Equal(t, []string{"start publish", "end timeout"}, m.getChanges(name), "pause after %v", pauseTime)
+			m.endpoints[0].isPaused.Store(false)
+			m.setPartition(false, m.endpoints[0])
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
 func TestFollowerReturnsToItsOnlyRelayAmongManySilentOnes(t *testing.T) {
 	virtualnet.RunTest(t, func(t *testing.T) {
 		m := startFollowedMesh(t, 1, false)

@@ -2,11 +2,13 @@
 package eventfeed
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/identity"
 )
 
 const (
@@ -45,6 +47,7 @@ func newDirectory(output func(events.Event)) *directory {
 // handleEvent ignores the types that it does not know.
 func (d *directory) handleEvent(s *stream, event events.Event, now time.Time) {
 	s.recordProgress(event, now)
+	s.relayName = cmp.Or(event.Relay, s.relayName)
 	if s.hasSnapshot && event.Position == "" { // The relay has lost the position, so a snapshot is due.
 		s.hasSnapshot, s.isResuming, s.position = false, false, ""
 		d.removeClaims(s)
@@ -162,8 +165,10 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 	if event.Type != events.TypeEnd {
 		e.claims = append(e.claims, changed)
 	}
+	// A relay without the table still knows its own publishers.
+	isEndAtOrigin := event.Type == events.TypeEnd && s.isTimely() && event.OriginID == identity.DeriveRelayID(s.relayName)
 	switch {
-	case !s.isCounted:
+	case !s.isCounted && !isEndAtOrigin:
 	case event.Type == events.TypeMove && e.isLive() && e.live.equals(previous.publication):
 		d.setGate(event.Name, e, s, event.Cause, now)
 		d.outputStart(event.Name, e, events.TypeMove, changed, now)

@@ -19,8 +19,10 @@ const (
 // stream is the state of the events of one relay.
 type stream struct {
 	address string
-	health  health
-	cancel  context.CancelCauseFunc
+	// relayName is that of the latest event that had one.
+	relayName string
+	health    health
+	cancel    context.CancelCauseFunc
 	// position resumes the stream.
 	position string
 	// snapshot is the one that is arriving.
