@@ -29,19 +29,20 @@ const (
 	CauseFailover     = "failover"
 	CauseRecovery     = "recovery"
 	CauseMove         = "move"
+	CauseTakeover     = "takeover"
 	CauseDeparture    = "departure"
 	CauseTimeout      = "timeout"
 )
 
 var changeLabels = [...]struct{ eventType, cause string }{
 	announce.StartPublish:  {TypeStart, "publish"},
-	announce.StartTakeover: {TypeStart, "takeover"},
+	announce.StartTakeover: {TypeStart, CauseTakeover},
 	announce.StartFailover: {TypeStart, CauseFailover},
 	announce.StartRecovery: {TypeStart, CauseRecovery},
 	announce.Move:          {TypeMove, CauseMove},
 	announce.EndDeparture:  {TypeEnd, CauseDeparture},
 	announce.EndTimeout:    {TypeEnd, CauseTimeout},
-	announce.EndTakeover:   {TypeEnd, "takeover"},
+	announce.EndTakeover:   {TypeEnd, CauseTakeover},
 	announce.EndBlock:      {TypeEnd, "block"},
 }
 

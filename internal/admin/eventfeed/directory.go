@@ -179,6 +179,8 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 		}
 		if event.Cause == events.CauseDeparture {
 			d.applyDeparture(event.Name, e, changed, now)
+		} else if event.Cause == events.CauseTakeover && e.live.equals(changed.publication) {
+			d.outputEnd(event.Name, e, changed, now) // The successor's evidence follows this end, but not a later one.
 		}
 	}
 	d.reconcileName(event.Name, now)

@@ -145,6 +145,13 @@ func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
 			[]string{"end x 1 timeout", "wait 1s", "b: end x 1 timeout", "b: start x 1 recovery", "start x 1 recovery"},
 			[]string{"wait 1s", "end x 1 timeout", "start x 1 recovery"},
 		},
+		"a takeover ends the name before its evidence": {
+			[]string{"end x 1 takeover", "wait 200ms", "start x 2 takeover", "b: end x 1 takeover", "b: start x 2 takeover"},
+			[]string{"end x 1 takeover", "wait 200ms", "start x 2 takeover"},
+		},
+		"a takeover at one relay is undone": {
+			[]string{"end x 1 takeover", "wait 200ms", "start x 1 failover", "wait 9s"}, []string{"end x 1 takeover", "wait 200ms", "start x 1 failover", "wait 9s"},
+		},
 		"a paused relay delays no end": {[]string{"b: pause", "end x 1 timeout", "wait 400ms"}, []string{"wait 400ms", "end x 1 timeout"}},
 		"a relay repeats a takeover and a failover": {
 			[]string{
