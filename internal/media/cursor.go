@@ -141,7 +141,7 @@ func (c *cursor) handleHead(outcome reply) {
 	case c.outlastsAnnouncement() && !outcome.isHeadAssumed:
 		c.hasHead, c.retryTime = false, r.node.now+RetryInterval
 	case outcome.isHeadAssumed && c.mayHaveObjectsInFlight():
-		c.hasHead, c.isRepeatingQuery = false, true
+		c.hasHead, c.isRepeatingQuery, c.retryTime = false, true, r.node.now+assumedHeadInterval
 	default:
 		c.hasAssumption = c.hasAssumption || outcome.isHeadAssumed
 		c.setLimit(getEarlier(c.limit, r.head))
@@ -167,7 +167,7 @@ func (c *cursor) reviewReading() {
 		c.followNextLog()
 	}
 	isBounded := c.hasHead || r.hasEnded() || c.isGone()
-	if !c.isFollowed && !isBounded && !c.isContinued() && (!c.outlastsAnnouncement() || t.isDue(c.retryTime)) {
+	if !c.isFollowed && !isBounded && !c.isContinued() && (!c.outlastsAnnouncement() && !c.isRepeatingQuery || t.isDue(c.retryTime)) {
 		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
 	}
 	switch c.reviewOptionalRange(); {

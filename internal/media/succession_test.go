@@ -165,3 +165,18 @@ func TestLogThatIsAnnouncedAgainBeforeACompletionPassesItsRest(t *testing.T) {
 	require.Equal(t, 2*4, p.viewer.countNewObjects())
 	require.Equal(t, []Result{ResultComplete, ResultComplete}, p.viewer.getReception().results)
 }
+
+func TestQueryForAnAssumedHeadIsRepeatedOnlyAfterADelay(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 1)
+	answerCount := 0
+	p.viewer.link.remote.editMessage = func(message Message) Message {
+		answer := message.(Answer)
+		answer.Log.IsHeadAssumed, answerCount = true, answerCount+1
+		return answer
+	}
+	p.viewer.SetAnnounced(Publication{})
+	p.advanceTime(2 * time.Second)
+	require.Equal(t, makeReception(2, ResultUnverified), p.viewer.getReception())
+	require.Less(t, answerCount, 20)
+}
