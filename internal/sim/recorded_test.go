@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -40,11 +39,11 @@ func TestTakeoverStartsNoNameAfterBothDepartures(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "recorded/takeover-before-both-departures", 500))
 }
 
-// findDelayedEnd describes the runs in which an end that waits in its client passes a gate, or returns nil.
+// findDelayedEnd describes the runs in which an end that waits in its client passes a gate, or that have a violation. It returns nil for none.
 func findDelayedEnd(generate func(seed uint64) Schedule, seedCount int) error {
 	summary := runBatch(generate, seedCount, seedCount)
-	if seeds := slices.Concat(summary.failingSeeds[KindPublication], summary.conditionalSeeds[delayedEndCondition]); len(seeds) > 0 {
-		return fmt.Errorf("a publication starts after its client has ended it, with the seeds %v", seeds)
+	if seeds := summary.conditionalSeeds[delayedEndCondition]; len(seeds)+len(summary.failingSeeds) > 0 {
+		return fmt.Errorf("the seeds %v start a publication after its client has ended it, and the violations are %v", seeds, summary.failingSeeds)
 	}
 	return nil
 }
@@ -52,7 +51,7 @@ func findDelayedEnd(generate func(seed uint64) Schedule, seedCount int) error {
 // A client ends its name before a relay's gate, and that end is delayed. The origin's gate is earlier, much later, or absent.
 func TestDelayedEndPassesNoGateOfAnyRelay(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, findDelayedEnd(generateLostEnd, 1500))
+	require.NoError(t, findDelayedEnd(generateLostEnd, 3000))
 }
 
 // The name has no other publisher, so its origin asks for no confirmation when the lease expires at a paused relay.

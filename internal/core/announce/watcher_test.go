@@ -318,7 +318,7 @@ func TestStartIsOutputWhileTakeoversOutpaceTheWatcher(t *testing.T) {
 	for range 20 {
 		r.AddPublisher().Publish(names...)
 		m.AdvanceTime(time.Second)
-		watcher.AppendOutput(nil, 500)
+		m.AdvanceUntil(time.Second, "output, which can wait for evidence from after an end", func() bool { return len(watcher.AppendOutput(nil, 500)) > 0 })
 	}
 	var violation error
 	if !watcher.HasStarted(r.FindAnnounced("new").Index) {
