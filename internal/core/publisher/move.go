@@ -59,7 +59,7 @@ type endedMark struct {
 
 // beginMove marks a start that continues a publication, or may do so because the table is not complete.
 func (p *Publication) beginMove(name []byte, continuedID uint64) {
-	if r := p.session.registry; p.run.Continues(p.run) && (continuedID != 0 || p.run.IsUnranked()) {
+	if r := p.session.registry; p.run.Continues(p.run) && (continuedID != 0 || r.mayLackRecords()) {
 		p.moveMark, p.movedAt = ComputeMoveMark(string(name), p.run), r.clock.Now
 		r.movedPublications = append(r.movedPublications, p)
 	}

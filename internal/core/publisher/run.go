@@ -65,6 +65,8 @@ func (r Run) replaceKind(kind Run) Run {
 // isTableComplete is false while publications of the previous process can have a lease. Their claims do not return to this relay.
 func (r *Registry) isTableComplete() bool { return r.clock.Now-r.clock.StartedAt >= timing.Lease }
 
+func (r *Registry) mayLackRecords() bool { return !r.isTableComplete() || r.table.IsSynchronizing() }
+
 // findRun returns the Run of a start among the records of its name, and the ID of the publication that it continues, or 0.
 func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID uint64) {
 	if hopID != s.lastHopID {
@@ -88,7 +90,7 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	switch {
 	case liveCount == 0 && hasEnded:
 		return s.lastRun.replaceKind(runRestarted), 0
-	case !isTableComplete, s.registry.table.IsSynchronizing(), liveCount > 1 && continued.Run.IsUnranked():
+	case s.registry.mayLackRecords(), liveCount > 1 && continued.Run.IsUnranked():
 		return s.lastRun, continued.ID
 	case liveCount == 0 && !hasUnknownRun: // Its earlier claim may have yet to arrive. If that has crossed version 0.3, a restored rank would be a further restart.
 		return s.lastRun, 0
