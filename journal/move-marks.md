@@ -12,7 +12,7 @@ A start that is only late must cause no end. But a relay learned of a move only 
 | Send the claims of moves first | Not built. They can be the whole backlog, and it is in flight on one stream. |
 | The previous origin renews its publication on the evidence of the next one | Not built. It has exited after a drain or a crash. |
 | A new item of the live set, behind a capability | Not built. It would stop at each relay of an earlier version. |
-| **A silent member whose ID is a hash of the name and the run** | Chosen. Earlier versions forward it and give it no meaning, as with the mark of an unconfirmed publication, so nothing is negotiated. An origin without a table needs no predecessor's ID. |
+| **A silent member whose ID is a hash of the name and the run** | Chosen. Earlier versions forward it and give it no meaning, as with the mark of an unconfirmed publication, so nothing is negotiated. |
 
 The hash is SHA-256, since a client that could forge another's mark could prolong that name. The member must be silent, or earlier versions would wait for its claim. It thus cannot say whether its publisher is slow, and always lags by 1 s.
 
@@ -28,3 +28,4 @@ The hash is SHA-256, since a client that could forge another's mark could prolon
 - A renewal continued after the claim had arrived, so a relay kept a silent publication beside a successor with a lower ID: 28 of 4,500 schedules did not converge, and 8 of 2,000 with 0.3 had a false end.
   The renewal now stops at the claim, a silent publication yields at once, and an origin that knows of a lower ID ends its publication as before.
 - Exact leases for `Watch` were built and removed. A relay reports an overdue origin every 50 ms, and a `Watch` applies its own lease only after 250 ms without input. The fault test covers that.
+- The first version also marked each start whose origin might lack its predecessor. That was every start with a hop ID, and so every name in the preload of a new mesh. Only a start with a known predecessor is now marked (`TestOrdinaryStartsAddNoMoveMarks`).

@@ -6,4 +6,4 @@
 - **Fix:** [The live set marks each move](../move-marks.md), and its stamps renew the previous publication. The pacer's exemption for draining origins is deleted.
 - **Test:** `TestMoveWhoseClaimWaitsBehindABacklogEndsNothing`, `TestLateRelayEndsNoNameWhosePublisherMovesAfterACrash`, `TestPublisherThatLeavesBeforeTheClaimOfItsMoveEndsInTime`, and `TestMovesWhoseClaimsOutlastTheLeaseEndNothing` on whole relays.
 - **Cost:** Two more changes of a live set per moved name, of about 8 bytes each, and the previous publication stays in all tables for up to 15 s longer.
-- **Still open:** A claim that is over 15 s late (`TestMoveWhoseClaimOutlastsItsMarkEndsNothing`).
+- **Still open:** A move to a relay that lacks the previous publication, as after its own restart, and a claim that is over 15 s late (`TestMoveWhoseClaimOutlastsItsMarkEndsNothing`).

@@ -57,9 +57,9 @@ type endedMark struct {
 	leftAt timing.Time
 }
 
-// beginMove marks a start that continues a publication, or may do so because the table is not complete.
+// beginMove marks a start that is known to continue a publication. Otherwise a mesh that has just started would mark each of its names.
 func (p *Publication) beginMove(name []byte, continuedID uint64) {
-	if r := p.session.registry; p.run.Continues(p.run) && (continuedID != 0 || r.mayLackRecords()) {
+	if r := p.session.registry; p.run.Continues(p.run) && continuedID != 0 {
 		p.moveMark, p.movedAt = ComputeMoveMark(string(name), p.run), r.clock.Now
 		r.movedPublications = append(r.movedPublications, p)
 	}
