@@ -10,7 +10,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// A publisher that stays needs this lease for the restart and its reconnection. Its last evidence is a round trip and up to a tick old.
+// A publisher that stays needs this lease for the restart and its reconnection. Its last evidence
+// is a round trip and up to two ticks old: one until the next ping, and one until the next stamp.
 func TestLeaseRunsFromTheExitOfADrainingRelayAtAnyRoundTripOfThePublisher(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 300 * time.Millisecond, 450 * time.Millisecond} {
 		for phase := time.Duration(0); phase < timing.Tick; phase += timing.Tick / 5 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
@@ -38,8 +39,14 @@ func (b *timelineBuilder) applyMove(eventIndex int, result *Result) {
 // startService records that the Go publishers of a stopped relay keep their sessions, and their leases, until they move or it exits.
 func (b *timelineBuilder) startService(stop issuedEvent) {
 	b.servedPublications[stop.Relay] = maps.Clone(b.livePublications[stop.Relay])
+	exitTime := stop.time + DrainLimit
+	for _, observation := range b.observations[stop.Relay] { // The observer's session also lasts until the exit.
+		if observation.Type == history.Disconnected && observation.Time >= stop.time {
+			exitTime = min(exitTime, observation.Time)
+		}
+	}
 	for broadcast, index := range b.servedPublications[stop.Relay] {
-		b.broadcasts[broadcast].publications[index].servedUntil = stop.time + DrainLimit
+		b.broadcasts[broadcast].publications[index].servedUntil = exitTime
 	}
 }
 

@@ -59,11 +59,11 @@ func TestExcusedEndOfAMoveIsCounted(t *testing.T) {
 
 func TestNameOfAGoPublisherThatStaysIsValidUntilItsRelayExits(t *testing.T) {
 	for _, testCase := range []struct{ events, expected string }{
-		{"1 publish A; 10 stop A", "stale B 20"},
+		{"1 publish A; 10 stop A", "stale B 18"},
 		{"1 publish A; 10 stop A; 11 kill A", "stale B 16"},
 		{"1 publish A; 10 stop A; 12 unpublish A", "stale B 17"},
 	} {
-		workload, recorded := buildRun(t, "AB", testCase.events, "A +1 d11; B +1")
+		workload, recorded := buildRun(t, "AB", testCase.events, "A +1 d13; B +1")
 		require.Equal(t, "stale B 15", listViolations(JudgeHistory(workload, recorded, Options{})), "a plain publisher leaves at the stop")
 		workload.Clients = trace.GoClients
 		require.Equal(t, testCase.expected, listViolations(JudgeHistory(workload, recorded, Options{})))

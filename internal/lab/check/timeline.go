@@ -110,8 +110,9 @@ type linkCondition struct {
 
 type timelineBuilder struct {
 	*timeline
-	relays []relayState
-	links  []linkCondition
+	observations [][]history.Observation
+	relays       []relayState
+	links        []linkCondition
 	// livePublications maps a relay and a broadcast to an index into its publications.
 	livePublications []map[int]int
 	liveCounts       []int
@@ -130,6 +131,7 @@ func buildTimeline(workload *trace.Trace, recorded *history.History, clockError 
 		links:              make([]linkCondition, len(workload.Links)),
 		livePublications:   make([]map[int]int, len(workload.Relays)),
 		liveCounts:         make([]int, len(workload.Names)),
+		observations:       recorded.Observations,
 		servedPublications: map[int]map[int]int{},
 	}
 	for index, link := range workload.Links {
