@@ -39,7 +39,8 @@ The 132 mixes with an older release, and the tests that starve a relay, run besi
 
 ## Runs and their failures
 
-The packages in real time ran four times, on four successive commits, three packages at once on four cores of a busy host. None of their tests failed. `interop/js` passed twice.
+The packages in real time ran four times, on four successive commits, three packages at once on four cores of a busy host. None of their tests failed. `interop/js` passed twice, and `.ci/run` once, in 27 minutes on 32 cores.
+Of those, 3 repeated the simulations after a miss of Go's cache, and about 3 ran the relay's virtual tests on one core under the race detector. The first are now excluded, and the second run beside the simulations.
 The ten runs in a row on an idle machine that were asked for have not been made. The tests in virtual time of `internal/relay` and `test/faults` ran about 100,000 times in all, each as often as fitted into the same time.
 
 | Failure | Cause | Outcome |
