@@ -79,17 +79,23 @@ func TestMoQTObjectAfterTheFINOfItsGroupIsReportedToALiteViewer(t *testing.T) {
 	})
 }
 
+// endAfterLowerGroup sends a group below the first, delay after the answer, and returns the code of the viewer's PUBLISH_DONE.
+func endAfterLowerGroup(t *testing.T, delay time.Duration) uint64 {
+	m := startMoQTTrack(t, moqt.Draft22, makeAnswerWithLargest(5, 0))
+	m.sendFill(t, makeMoQTObject(5, 0))
+	m.downstream.expectMessage(moqt.TypeSubscribeOK)
+	time.Sleep(delay)
+	require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 2, IsGroupEnd: true}, 0).Close())
+	m.finishTrack(2)
+	return m.downstream.expectMessage(moqt.TypePublishDone).Code
+}
+
 func TestMoQTGroupBelowTheFirstIsReported(t *testing.T) {
-	// The rest of group 4 can be in flight at the start, and precedes that of each viewer.
-	runVirtualCases(t, map[string][2]uint64{"lower": {3, moqt.DoneInternalError}, "previous": {4, moqt.DoneTrackEnded}}, func(t *testing.T, testCase [2]uint64) {
-		group, expectedCode := testCase[0], testCase[1]
-		m := startMoQTTrack(t, moqt.Draft22, makeAnswerWithLargest(5, 0))
-		m.sendFill(t, makeMoQTObject(5, 0))
-		m.downstream.expectMessage(moqt.TypeSubscribeOK)
-		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: group, IsGroupEnd: true}, 0).Close())
-		m.finishTrack(2)
-		m.downstream.expectEnd(moqt.TypePublishDone, expectedCode)
-	})
+	virtualnet.RunTest(t, func(t *testing.T) { assert.EqualValues(t, moqt.DoneInternalError, endAfterLowerGroup(t, settleDelay)) })
+}
+
+func TestMoQTGroupInFlightAtTheAnswerIsNoLoss(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) { assert.EqualValues(t, moqt.DoneTrackEnded, endAfterLowerGroup(t, 0)) })
 }
 
 func TestFirstMoQTViewerLearnsTheLargestObject(t *testing.T) {

@@ -56,6 +56,17 @@ func TestFetchOfAnOpenMoQTGroupMarksTheIDsOfALaggingSubgroup(t *testing.T) {
 	})
 }
 
+func TestMoQTGroupBelowTheFirstIsDelivered(t *testing.T) {
+	runOnMoQTTrack(t, makeAnswerWithLargest(5, 0), func(t *testing.T, m *moqtTrack) {
+		m.sendFill(t, makeMoQTObject(5, 0))
+		m.viewer.waitForObjects("5/0 #0 5.0")
+		time.Sleep(time.Second)
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 2}, 0)
+		subscribed, _ := m.viewer.listDeliveries()
+		expectBrokenPromise(t, slices.Contains(subscribed, "2/0 #0 2.0"), "group 2 is dropped")
+	})
+}
+
 func TestMoQTEndOfTrackIsForwarded(t *testing.T) {
 	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
 		writer := m.publisher.writeSubgroup(moqt.Subgroup{}, 0)

@@ -21,9 +21,10 @@ var (
 
 // logWriter puts the objects of an upstream into its log, and decides when a group has ended. MoQT need not say so.
 type logWriter struct {
-	header    *media.LogHeader // Nil until the track is accepted.
-	writer    *media.Writer    // Nil until openLog.
-	timescale uint64
+	header     *media.LogHeader // Nil until the track is accepted.
+	writer     *media.Writer    // Nil until openLog.
+	timescale  uint64
+	answerTime time.Duration // That of the SUBSCRIBE_OK or the PUBLISH.
 
 	groups               map[uint64]*group
 	unfinished, finished []*group       // finished has the latest last.
@@ -68,11 +69,9 @@ func (u *upstream) openGroup(number uint64) *group {
 		u.logProblem("refused a track", errGroupLimit)
 		u.failTrack(transport.CodeProtocolViolation)
 		return nil
-	case number < u.firstGroup: // No viewer starts before firstGroup. Only the rest of the previous group, which may be in flight at first, is not due.
-		if number+1 < u.firstGroup || u.getTime() >= u.startTime+drainTimeout {
-			u.hasDroppedGroup = true
-			u.logProblem("dropped an object", errLowerGroup)
-		}
+	case number < u.firstGroup: // No viewer starts before firstGroup. Groups that were cached or in flight at the publisher's answer are not due.
+		u.hasDroppedGroup = u.hasDroppedGroup || u.getTime() >= u.answerTime+drainTimeout
+		u.logProblem("dropped an object", errLowerGroup)
 		return nil
 	case u.begun.Contains(start):
 		u.hasDroppedGroup = true

@@ -57,14 +57,13 @@ type upstream struct {
 
 // fill is the request for the objects of the newest group from before the subscription, without which a decoder cannot start.
 type fill struct {
-	isPending bool
-	group     *group
-	requestID uint64
-	stream    *driver.Stream // That of a joining FETCH, or nil.
-	// startTime is that of the publisher's answer, which has stated largest.
-	startTime, inputTime time.Duration
-	largest              moqt.Location
-	hasReachedLargest    bool
+	isPending         bool
+	group             *group
+	requestID         uint64
+	stream            *driver.Stream // That of a joining FETCH, or nil.
+	inputTime         time.Duration
+	largest           moqt.Location // As the publisher's answer has stated it.
+	hasReachedLargest bool
 }
 
 func (b *Broadcast) addUpstream(trackName string, stream *driver.Stream) *upstream {
@@ -167,7 +166,7 @@ func (u *upstream) startLog(message *moqt.Message) {
 		header.FirstGroup, header.IsPartial = largest.Group, true
 	}
 	u.logWriter = logWriter{header: &header, timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
-	u.canRefetch = u.onClose == nil || u.broadcast.HasNamespace.Load()
+	u.answerTime, u.canRefetch = u.getTime(), u.onClose == nil || u.broadcast.HasNamespace.Load()
 	if previous := s.aliases[message.TrackAlias]; previous != nil && previous.drainTime != 0 {
 		previous.finishLog(true)
 	} else if previous != nil {
@@ -187,7 +186,7 @@ func (u *upstream) startLog(message *moqt.Message) {
 
 func (u *upstream) requestFill(g *group, largest moqt.Location) {
 	s, f := u.session, &u.fill
-	f.isPending, f.group, f.largest, f.startTime, f.inputTime = true, g, largest, u.getTime(), u.getTime()
+	f.isPending, f.group, f.largest, f.inputTime = true, g, largest, u.getTime()
 	if g.openCount++; !s.config.Draft.HasFill {
 		f.requestID, f.stream = s.config.TakeRequestID(), s.driver.OpenStream(transport.PriorityDefault, driver.ReaderFunc(u.readFetchResponse))
 		s.fills[f.requestID] = u
@@ -201,7 +200,7 @@ func (u *upstream) requestFill(g *group, largest moqt.Location) {
 // awaitsFill reports whether the start of the log waits for the publisher's largest object, since viewers learn that from the head.
 func (u *upstream) awaitsFill() bool {
 	f := &u.fill
-	return u.move.query.ResumeGroup == 0 && f.isPending && !f.hasReachedLargest && !u.isDue(f.startTime+drainTimeout)
+	return u.move.query.ResumeGroup == 0 && f.isPending && !f.hasReachedLargest && !u.isDue(u.answerTime+drainTimeout)
 }
 
 func (u *upstream) readFetchResponse(stream *driver.Stream) {
