@@ -60,6 +60,7 @@ func (v *view) isProvenLocked(name string, next entry) bool {
 func (v *view) holdStartLocked(name string, next entry) bool {
 	source := next.source
 	if v.mayBeReturningStandbyLocked(name, next) {
+		v.recordProgressLocked()
 		source.heldStarts[name] = &heldStart{next}
 		return true
 	}

@@ -224,6 +224,9 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 		message := &batch[index]
 		name, next := v1.JoinPath(v.prefix, string(message.Suffix)), source.parseEntry(message.Hops)
 		key := publicationKey{name, next.publicationID}
+		if held := source.heldStarts[name]; held != nil && v.mayBeReturningStandbyLocked(name, held.entry) {
+			v.recordProgressLocked() // The winner's start follows the end of the standby.
+		}
 		delete(source.heldStarts, name)
 		if !message.Active && key.id != 0 { // An end without an ID is a lost route or a takeover, not a departure.
 			v.client.tombstones.addKey(key, time.Now())

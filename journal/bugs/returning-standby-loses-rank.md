@@ -5,4 +5,4 @@
 - **Cause:** Only the winner's rank was ever restored, and only against a relay in its first 4.55 s. That relay itself took the standby for a newer publisher.
 - **Fix:** [The neighbors report the standby's rank](../publication-ids.md#ranks-at-a-relay-that-lacks-the-old-publication). A relay that has just started waits for them. If the standby returns first, `Watch` holds its start until the winner's entry has expired. The queue of reports no longer drops all beyond 512.
 - **Test:** `TestStandbyThatReturnsToItsRestartedRelayKeepsItsRank`, `TestStandbyThatMovesToARelayWithoutItsClaimsStaysAStandby`, `TestRestartedRelayShowsNoTakeoverByItsReturningStandby`, `TestRanksThatWereOnceLost`, `TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay`.
-- **Cost:** A new control item, with a capability. In a relay's first 4.55 s, a takeover waits up to 2.75 s for the peers' live sets, and 1 s more if its origin has restarted. `Watch` reports a takeover from during its own reconnection up to 2 s later.
+- **Cost:** A new control item, with a capability. In a relay's first 4.55 s, a takeover waits up to 2.75 s for the peers' live sets, and 1 s more if its origin has restarted. `Watch` reports a takeover from during its own reconnection about 2 s later.
