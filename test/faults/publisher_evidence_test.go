@@ -106,3 +106,28 @@ func TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime(t *testing.T) {
 		testsupport.ExpectFailure(t, violation)
 	})
 }
+
+// With a delayed acknowledgement and the wait for a poll, each answer arrives just after the third tick.
+func TestPublisherJustBelowTheAssumedRoundTripRecoversFromALoss(t *testing.T) {
+	for _, roundTrip := range []time.Duration{700 * time.Millisecond, 730 * time.Millisecond, 748 * time.Millisecond} {
+		runVirtualSubtest(t, roundTrip.String(), func(t *testing.T) {
+			origin := startRelay(t, "origin")
+			edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, netem.Properties{Delay: 700 * time.Millisecond}).address)
+			edge.waitForLinks(t, 1)
+			properties := netem.Properties{Delay: roundTrip / 2}
+			path, recorder := startPath(t, origin.clientAddress, properties), recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))
+			publisher := dialClient(t, path.address)
+			require.NoError(t, publisher.Publish(nil, "first"))
+			require.NoError(t, dialClient(t, startPath(t, origin.clientAddress, netem.Properties{Delay: 300 * time.Millisecond}).address).Publish(nil, "other"))
+			recorder.waitForCounts(t, eventCounts{startCount: 2}, time.Minute)
+			path.setProperties(netem.Properties{IsCut: true})
+			time.Sleep(300 * time.Millisecond)
+			path.setProperties(properties)
+			time.Sleep(3 * time.Second)
+			for index, name := range generateNames("live", 10) {
+				require.NoError(t, publisher.Publish(nil, name))
+				recorder.waitForCounts(t, eventCounts{startCount: 3 + index}, maxStartDelay+roundTrip/2)
+			}
+		})
+	}
+}

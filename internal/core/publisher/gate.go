@@ -22,6 +22,8 @@ const (
 const (
 	// minOutage is the time without input in which two pings have gone unanswered.
 	minOutage = 3*timing.Tick - timing.Resolution
+	// congestedAge exceeds the round trip of any publisher.
+	congestedAge = 3 * timing.Tick
 	// maxRelistedCount bounds the listing that follows a short outage, of which a lossy link has one every few seconds.
 	maxRelistedCount = 256
 )
@@ -31,6 +33,7 @@ type outages struct {
 	// resumedAt is the end of the last gap of timing.FreshAge, and gatedAt that of the last one in which the session had names.
 	resumedAt, gatedAt timing.Time
 	minPingedAt        timing.Time // Earlier pings do not count.
+	promptAt           timing.Time // The last answer to a ping that was younger than congestedAge.
 }
 
 // HandleAbsence records that subscribers here have lost the name of a publication.
@@ -111,7 +114,8 @@ func (s *Session) handleShortOutage(beganAt timing.Time) {
 		}
 		return
 	}
-	if s.isCongested(beganAt) { // That explains the gap, and would delay the answer.
+	// Lasting congestion explains the gap, and would delay the answer. A lost ping also ages the evidence, but only briefly.
+	if s.isCongested(beganAt) && (s.heldCount > 0 || beganAt-s.promptAt >= minOutage) {
 		if s.gatedCount == 0 { // It also explains the gap that began a hold, and the next one may outlast the lease.
 			s.renewHeldLeases()
 		}
@@ -130,7 +134,7 @@ func (s *Session) handleShortOutage(beganAt timing.Time) {
 
 // isCongested reports whether the session's evidence was older at an input than the round trip of any publisher.
 func (s *Session) isCongested(inputAt timing.Time) bool {
-	return inputAt-s.pinged.heardAt >= 3*timing.Tick
+	return inputAt-s.pinged.heardAt >= congestedAge
 }
 
 func (p *Publication) getHoldStatus() status {

@@ -93,6 +93,36 @@ func TestNameThatEndsInTheFirstOfTwoShortOutagesEndsInTime(t *testing.T) {
 	}
 }
 
+// The last evidence before the outage is as old as that of a congested client, because a ping was lost.
+func TestNameThatEndsInTheFirstOfTwoOutagesAfterALostPingEndsInTime(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.roundTrip = 2 * timing.Tick
+		c.advanceTime(time.Second)
+		c.roundTrip += timing.Tick
+		c.advanceTime(timing.Tick)
+		c.roundTrip -= timing.Tick
+		c.endNames("ended")
+		c.runOutage(1500 * time.Millisecond)
+		c.blockAnnouncements(2 * timing.Tick)
+		c.runOutage(maxEndDelay - 2*time.Second)
+		require.Contains(t, c.events, "-ended")
+	})
+}
+
+// The hold ends shortly before the lease would, because a live client may be unable to answer.
+func TestNameThatEndsInTheFirstOfTwoOutagesEndsInTimeAfterALateAnswer(t *testing.T) {
+	c := newClient(t, true)
+	c.endNames("ended")
+	c.runOutage(2500 * time.Millisecond)
+	c.blockAnnouncements(1500 * time.Millisecond)
+	c.runOutage(maxEndDelay - 4*time.Second)
+	var violation error
+	if !slices.Contains(c.events, "-ended") {
+		violation = fmt.Errorf("the name is still announced %v after its end", maxEndDelay)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
 func TestOneAnswerBetweenTwoShortOutagesRenewsNoName(t *testing.T) {
 	for duration := 2 * timing.Tick; duration <= 2500*time.Millisecond; duration += timing.Tick {
 		for _, nameCount := range []int{0, 300} {
