@@ -29,6 +29,7 @@ type leaseReporter struct {
 	// unfinishedReports continue in the next outputs.
 	unfinishedReports []originReport
 	moves             *movedBroadcasts // Usually nil.
+	endsSentAt        timing.Time      // When the stream last had no queued end.
 	// startLeases must precede the output that is being written, which has a start if hasStart.
 	startLeases []v1.Lease
 	startedIDs  []v1.OriginAndID // They replace its starts if omitsNames.
@@ -132,9 +133,16 @@ func (l *leaseReporter) addReportsLocked(output []byte, sources []*announce.Watc
 	}
 	output = slices.Insert(output, 0, v1.AppendLeaseReport(nil, report)...) // A start follows its first lease.
 	l.removeSentMovesLocked(sources)
-	// A lease must not overtake an end that it no longer covers. The ends of all sources precede any start.
-	if (l.isReportDue || len(l.unfinishedReports) > 0) && (isComplete || l.hasStart) {
-		report.Leases = l.appendDueLeasesLocked(r.reports.spareLeases[:0], sources, now)
+	hasQueuedEnds := !isComplete && !l.hasStart // The ends of all sources precede any start.
+	if !hasQueuedEnds {
+		l.endsSentAt = now
+	}
+	if l.isReportDue || len(l.unfinishedReports) > 0 {
+		if report.Leases = r.reports.spareLeases[:0]; hasQueuedEnds {
+			report.Leases = l.appendUnaffectedLeasesLocked(report.Leases, sources, now)
+		} else {
+			report.Leases = l.appendDueLeasesLocked(report.Leases, sources, now)
+		}
 		output, r.reports.spareLeases = v1.AppendLeaseReport(output, report), report.Leases
 		if delay := getDelayToLeaseEnd(report.Leases); delay < reportInterval {
 			l.scheduleEarlyReport(delay)

@@ -60,6 +60,17 @@ func (l *leaseReporter) appendDueLeasesLocked(leases []v1.Lease, sources []*anno
 	return leases
 }
 
+// appendUnaffectedLeasesLocked reports the origins of which no end can be queued. A lease must not overtake an end that it would cover.
+func (l *leaseReporter) appendUnaffectedLeasesLocked(leases []v1.Lease, sources []*announce.Watcher, now timing.Time) []v1.Lease {
+	for originID := range l.heardAt {
+		evidence, hasMove := l.relay.node.Table.GetOriginLease(originID), l.moves.getHeardAt(originID) != timing.Infinity
+		if evidence != nil && evidence.RemovedAt < l.endsSentAt && !hasMove && l.findUnfinishedReport(originID) == nil {
+			leases = l.appendOriginLeasesLocked(leases, originID, sources, now)
+		}
+	}
+	return leases
+}
+
 // appendOriginLeasesLocked appends the report of an origin, or adds a long one to unfinishedReports.
 // It forgets an origin under which the client has no broadcast.
 func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uint64, sources []*announce.Watcher, now timing.Time) []v1.Lease {

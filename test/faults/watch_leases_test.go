@@ -209,3 +209,21 @@ func TestOutageOfALargePublisherDelaysNoOtherEventInWatch(t *testing.T) {
 		})
 	}
 }
+
+// The ends take 10 s on the path.
+func TestBacklogOfEndsRestartsNoNameOfAnotherOrigin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		edge := startRelay(t, "edge")
+		names, large := generateNames(longPrefix, 7500), dialClient(t, startRelay(t, "origin", "--peer", edge.peerAddress).clientAddress)
+		require.NoError(t, large.Publish(nil, names...))
+		require.NoError(t, dialClient(t, edge.clientAddress).Publish(nil, "stays"))
+		path := startPath(t, edge.clientAddress, backlogDownlink)
+		recorder := recordWatch(t, dialClient(t, path.address), "")
+		recorder.waitForCounts(t, eventCounts{startCount: len(names) + 1}, time.Minute)
+
+		large.Unpublish(names...)
+		time.Sleep(maxEndDelay)
+		interruptRepeatedly(path, backlogDownlink, 20*time.Second)
+		require.Equal(t, eventCounts{startCount: len(names) + 1, endCount: len(names)}, recorder.getCounts())
+	})
+}

@@ -17,7 +17,9 @@ type OriginLease struct {
 	// MinFreshHeardAt covers all publications whose evidence is fresh. HasStale is set if Late has any other.
 	MinFreshHeardAt timing.Time
 	HasStale        bool
-	computedAt      timing.Time
+	// RemovedAt is when a publication last ceased to be announced.
+	RemovedAt  timing.Time
+	computedAt timing.Time
 }
 
 // CollectLagging returns the publications that heardAt does not cover. It visits all of the origin's.
@@ -96,6 +98,13 @@ func (o *origin) addToLease(p *Publication) {
 		if l.Late.addIfMember(p); l.Late.HasPublication(p) {
 			l.recordLate(p)
 		}
+	}
+}
+
+// removeFromLease is called for each publication that is no longer announced.
+func (o *origin) removeFromLease() {
+	if o.lease != nil {
+		o.lease.RemovedAt = o.table.clock.Now
 	}
 }
 
