@@ -15,6 +15,7 @@ import (
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // 2,500 names with this prefix take 10 s on slowDownlink.
@@ -210,20 +211,63 @@ func TestOutageOfALargePublisherDelaysNoOtherEventInWatch(t *testing.T) {
 	}
 }
 
-// The ends take 10 s on the path.
-func TestBacklogOfEndsRestartsNoNameOfAnotherOrigin(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		edge := startRelay(t, "edge")
-		names, large := generateNames(longPrefix, 7500), dialClient(t, startRelay(t, "origin", "--peer", edge.peerAddress).clientAddress)
-		require.NoError(t, large.Publish(nil, names...))
-		require.NoError(t, dialClient(t, edge.clientAddress).Publish(nil, "stays"))
-		path := startPath(t, edge.clientAddress, backlogDownlink)
-		recorder := recordWatch(t, dialClient(t, path.address), "")
-		recorder.waitForCounts(t, eventCounts{startCount: len(names) + 1}, time.Minute)
+// countEndsBehindBacklog returns the ends of a live name while the ends of 7,500 others take 10 s on a path with short cuts.
+func countEndsBehindBacklog(t *testing.T, sharesOrigin bool) int {
+	edge := startRelay(t, "edge")
+	origin := edge
+	if !sharesOrigin {
+		origin = startRelay(t, "origin", "--peer", edge.peerAddress)
+	}
+	names, large := generateNames(longPrefix, 7500), dialClient(t, origin.clientAddress)
+	require.NoError(t, large.Publish(nil, names...))
+	require.NoError(t, dialClient(t, edge.clientAddress).Publish(nil, "stays"))
+	path := startPath(t, edge.clientAddress, backlogDownlink)
+	recorder := recordWatch(t, dialClient(t, path.address), "")
+	recorder.waitForCounts(t, eventCounts{startCount: len(names) + 1}, time.Minute)
 
-		large.Unpublish(names...)
+	large.Unpublish(names...)
+	time.Sleep(maxEndDelay)
+	interruptRepeatedly(path, backlogDownlink, 20*time.Second)
+	counts := recorder.getCounts()
+	require.Equal(t, 1, counts.startCount-counts.endCount)
+	return counts.endCount - len(names)
+}
+
+func expectFalseEnds(t *testing.T, endCount int) {
+	var violation error
+	if endCount > 0 {
+		violation = fmt.Errorf("live names have ended %d times", endCount)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestBacklogOfEndsRestartsNoNameOfAnotherOrigin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countEndsBehindBacklog(t, false)) })
+}
+
+func TestBacklogOfEndsRestartsNoNameOfTheirOrigin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) { expectFalseEnds(t, countEndsBehindBacklog(t, true)) })
+}
+
+// A session has too few announce streams for a stream of IDs beside each of these.
+func TestDrainRestartsNoNameOfHundredsOfWatches(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		next := startRelay(t, "next")
+		first := startRelay(t, "first", "--peer", next.peerAddress)
+		publisher := dialClient(t, next.clientAddress)
+		watcher := dialClient(t, first.clientAddress, startPath(t, next.clientAddress, slowDownlink).address)
+		var recorders []*eventRecorder
+		for index := range 350 {
+			require.NoError(t, publisher.Publish(nil, generateNames(fmt.Sprint(index, "/", longPrefix), 8)...))
+			recorders = append(recorders, recordWatch(t, watcher, fmt.Sprint(index)))
+		}
+		time.Sleep(maxStartDelay)
+		first.stopProcess(t, syscall.SIGTERM)
 		time.Sleep(maxEndDelay)
-		interruptRepeatedly(path, backlogDownlink, 20*time.Second)
-		require.Equal(t, eventCounts{startCount: len(names) + 1, endCount: len(names)}, recorder.getCounts())
+		endCount := 0
+		for _, recorder := range recorders {
+			endCount += recorder.getCounts().endCount
+		}
+		expectFalseEnds(t, endCount)
 	})
 }
