@@ -13,7 +13,19 @@ import (
 // isolationCheckPeriod is how often a client with other addresses asks whether its relay is isolated.
 const isolationCheckPeriod = 5 * time.Second
 
-var errNoAcknowledgement = errors.New("the relay acknowledges no packet")
+var (
+	errNoAcknowledgement = errors.New("the relay acknowledges no packet")
+	errNoRuns            = errors.New("a move to the relay can restart the client's broadcasts")
+)
+
+// acceptContinuingRelay is acceptConnectedRelay for a relay that continues the broadcasts of a publisher that has moved.
+func acceptContinuingRelay(ctx context.Context, session transport.Session) error {
+	if session.GetProtocol() != transport.ProtocolClient {
+		session.Close(transport.CodeCancelled, "")
+		return errNoRuns
+	}
+	return acceptConnectedRelay(ctx, session)
+}
 
 // monitorSession returns a session with another relay if that of current is isolated, or does not hear this publisher.
 // Otherwise it returns once current is silent, has ended or got GOAWAY, or the client has stopped.
@@ -43,19 +55,28 @@ func (c *Client) monitorSession(current *moqclient.Session) (next transport.Sess
 // findUsableRelay returns nil once ctx is done, or at once if the client has no other address.
 func (c *Client) findUsableRelay(ctx context.Context, current *moqclient.Session) transport.Session {
 	mayLeave := true // A new session has no names that could end.
+	startTime := time.Now()
+	var failureTime time.Time // Of the first of the latest failed checks.
 	for canMove := len(c.addresses.addresses) > 1 && current.HasRecords(); canMove && ctx.Err() == nil; {
 		cause := c.checkRelay(ctx, current.GetTransport())
 		if cause == nil {
-			mayLeave = false
+			mayLeave, failureTime = false, time.Time{}
 			continue
+		}
+		if failureTime.IsZero() {
+			failureTime = time.Now()
 		}
 		if !mayLeave && c.publisher.CountBroadcasts() == 0 { // The publishers of this relay go first, or the next one would lack their names.
 			mayLeave = true
 			wait.Sleep(ctx, isolationCheckPeriod+time.Second)
 			continue
 		}
+		accept, isNewSession := acceptConnectedRelay, failureTime.Sub(startTime) < 2*maxRoundTrip
+		if !isNewSession && c.publisher.CountBroadcasts() > 0 && time.Since(failureTime) < staleLimit { // The names may yet survive here.
+			accept = acceptContinuingRelay
+		}
 		dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-		next, err := c.addresses.raceAddresses(dialContext, dialPolicy{accept: acceptConnectedRelay, isRetryable: func(*relayAddress, error) bool { return false }})
+		next, err := c.addresses.raceAddresses(dialContext, dialPolicy{accept: accept, isRetryable: func(*relayAddress, error) bool { return false }})
 		if cancelDial(); err == nil {
 			if c.logger.Info("moved to another relay", "cause", cause); errors.Is(cause, errIsolated) {
 				c.minOverlapEnd = time.Now().Add(2*isolationCheckPeriod + sessionOverlap)

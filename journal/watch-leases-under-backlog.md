@@ -29,6 +29,17 @@ Publishers that stay at a lost origin get leases of their own. Without that rule
 
 The second row also had a first attempt at the third rule, which read the age from the live set. A silent member has no evidence there, so it never applied.
 
+## Cost
+
+CPU time per start through `Watch` and a scripted relay, in three alternating runs on a busy host:
+
+| Starts per write | Before | After |
+| --- | --- | --- |
+| 1 | 21 to 26 µs | 19 to 27 µs |
+| 1,000 | 1.0 to 1.1 µs | 1.1 to 1.5 µs |
+
+An entry has 16 bytes more. The relay's side was not timed.
+
 ## What remains
 
 - A lease may not overtake an end that it would cover. While thousands of ends wait on a slow link, only the origins without a recent end are renewed. A pause of 250 ms after 4.9 s ends all names of the others, because a timely end comes first.

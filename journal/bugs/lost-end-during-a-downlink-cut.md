@@ -21,3 +21,6 @@
   | 12 kbit/s | 35 of 240 | 68 of 260 |
   | 32 kbit/s | 0 of 240 | 3 of 260 |
   | 64 and 128 kbit/s | 0 of 480 | 0 of 520 |
+
+  A model tester then found a further case on real processes: an uplink that falls from 3 Mbit/s to between 32 and 100 kbit/s behind a buffer of 5 s. The name ends 4.5 s later, for 7 s or more. A buffer of 1.5 s passes.
+  The relay gets packets without a new acknowledgement for a whole lease, as in the cut, and an end behind that buffer would be late too. So the name must end.
