@@ -120,3 +120,20 @@ func TestSkipDoesNotEraseAReportedLoss(t *testing.T) {
 	require.NotEmpty(t, p.viewer.listEvents(EventSkip))
 	require.Equal(t, []Result{ResultMissing}, p.viewer.getReception().results)
 }
+
+func TestSlowBacklogOfAReplacedLogIsPassedWhole(t *testing.T) {
+	p := newTestPath(t, goViewerConfig)
+	p.peerLink.remote.holdsRecords = true
+	p.publisher.writeGroups(60, 1)
+	successor := p.startSuccessor()
+	for range 200 {
+		successor.writeGroups(1, 1)
+		p.peerLink.remote.transferRecords(t, 1)
+	}
+	var violation error
+	if results := p.viewer.getReception().results; results[0] != ResultComplete {
+		require.Equal(t, []Result{ResultMissing}, results)
+		violation = errors.New("objects that arrive over 5 s after a successor's first are discarded")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
