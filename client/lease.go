@@ -88,7 +88,12 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 func (v *view) mayBeReturningStandbyLocked(name string, next entry) bool {
 	current, isShown := v.entries[name]
 	hasRuns := isShown && current.run != 0 && next.run != 0 && next.source.leases != nil
-	return hasRuns && next.run.IsUnranked() && !current.isSameBroadcast(next) && current.source.session.Context().Err() != nil
+	if !hasRuns || !next.run.IsUnranked() || current.isSameBroadcast(next) || current.source.session.Context().Err() == nil {
+		return false
+	}
+	// A new publisher is unranked too, so only a relay that has returned counts: the winner's origin, or the client's own.
+	getAddress := func(e entry) string { return e.source.session.GetTransport().GetRemoteAddress().String() }
+	return next.originID == current.originID || getAddress(next) == getAddress(current)
 }
 
 // releaseUnleasedStartLocked waits for the only proof that a stream without leases gives: that its relay has neither

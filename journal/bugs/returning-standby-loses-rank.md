@@ -6,3 +6,4 @@
 - **Fix:** [The neighbors report the standby's rank](../publication-ids.md#ranks-at-a-relay-that-lacks-the-old-publication). A relay that has just started waits for them. If the standby returns first, `Watch` holds its start until the winner's entry has expired. The queue of reports no longer drops all beyond 512.
 - **Test:** `TestStandbyThatReturnsToItsRestartedRelayKeepsItsRank`, `TestStandbyThatMovesToARelayWithoutItsClaimsStaysAStandby`, `TestRestartedRelayShowsNoTakeoverByItsReturningStandby`, `TestRanksThatWereOnceLost`, `TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay`.
 - **Cost:** A new control item, with a capability. In a relay's first 4.55 s, a takeover waits up to 2.75 s for the peers' live sets, and 1 s more if its origin has restarted. `Watch` reports a takeover from during its own reconnection about 2 s later.
+- **Correction:** `Watch` at first held such a start after every failover, and a model tester saw a successor start after 5.2 s instead of 2.5 s. It now does so only if it returns to the same address, or both publications have one origin (`TestSuccessorStartsInTimeInAWatchThatFailsOver`).

@@ -41,3 +41,20 @@ func TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay(t *testing.T) {
 		})
 	}
 }
+
+// The relay of the Watch crashes together with its publisher.
+func TestSuccessorStartsInTimeInAWatchThatFailsOver(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		next := startRelay(t, "next")
+		first := startRelay(t, "first", "--peer", next.peerAddress)
+		time.Sleep(2 * maxEndDelay)
+		require.NoError(t, dialClient(t, first.clientAddress).Publish(nil, "live"))
+		recorder := recordWatch(t, dialClient(t, first.clientAddress, next.clientAddress), "")
+		recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+		time.Sleep(maxEndDelay)
+
+		first.stopProcess(t, syscall.SIGKILL)
+		require.NoError(t, dialClient(t, next.clientAddress).Publish(nil, "live"))
+		recorder.waitForCounts(t, eventCounts{2, 1}, 4*time.Second) // The client needs up to 3 s to notice the crash.
+	})
+}
