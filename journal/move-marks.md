@@ -28,4 +28,6 @@ The hash is SHA-256, since a client that could forge another's mark could prolon
 - A renewal continued after the claim had arrived, so a relay kept a silent publication beside a successor with a lower ID: 28 of 4,500 schedules did not converge, and 8 of 2,000 with 0.3 had a false end.
   The renewal now stops at the claim, a silent publication yields at once, and an origin that knows of a lower ID ends its publication as before.
 - Exact leases for `Watch` were built and removed. A relay reports an overdue origin every 50 ms, and a `Watch` applies its own lease only after 250 ms without input. The fault test covers that.
-- The first version also marked each start whose origin might lack its predecessor. That was every start with a hop ID, and so every name in the preload of a new mesh. Only a start with a known predecessor is now marked (`TestOrdinaryStartsAddNoMoveMarks`).
+- The first version also marked each start whose origin might lack its predecessor. That was every start with a hop ID, and so every name in the preload of a new mesh.
+  With 60 relays of `production-uneven`, a link carried 1,020 kB in the preload and 212 kB in the steady phase, against 564 and 9 kB at d9f5f8de. With 600 relays it caused false ends and stale names.
+  Only a start with a known predecessor is now marked (`TestOrdinaryStartsAddNoMoveMarks`), which gives 555 and 10 kB. The benchmark of the core had not shown it, since its publishers have no hop ID.

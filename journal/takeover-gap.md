@@ -36,4 +36,15 @@ A review of the change found that a block in the gap left the older publication 
 ## Cost
 
 `BenchmarkMesh` on a busy host, alternately with d9f5f8de, in ns per relay and name: a start among 120 relays took 683 to 978 before and 912 to 930 after, and an end 525 to 752 and 707 to 768.
-Those are three runs before and two after, and include the other changes of the core. Names with one publisher take no new path. The cost of a storm of takeovers was not measured.
+Those are three runs before and two after, and include the other changes of the core. Names with one publisher take no new path.
+
+`production-uneven` with 60 relays on four cores of a busy host, and a standby for a quarter of its names, ran twice with each build, and once without the requests that accompany pings. No run had a violation.
+The new build has all changes since d9f5f8de.
+
+| Build | Preload | Its CPU time | CPU time of the steady phase |
+| --- | --- | --- | --- |
+| d9f5f8de | 3.0 and 3.3 s | 12.0 and 13.1 s | 7.0 and 7.4 s |
+| With the gap | 4.2 and 5.3 s | 17.8 and 20.2 s | 10.2 and 10.7 s |
+| The same without those requests | 5.7 s | 22.3 s | 8.8 s |
+
+The cost was not profiled.
