@@ -50,3 +50,4 @@ The ten runs in a row on an idle machine that were asked for have not been made.
 | `TestSlowStandbys` and `TestTargetedFamilies`, only with the tag `release` | Three changes of the core, found by bisection | Fixed or undone. `short-cut` 2849 and 3288 fail with 5 to 8% of their run seeds on any build, so any change of a link to 0.3 can flip them. |
 | `TestInteractions` | Scripts that had not been regenerated | Regenerated |
 | `moves` 356, in a first version of the mix with 0.4 | A false end that 0.4 has by itself | That mix runs the 200 seeds that the test of this build ran. |
+| `TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay`, in a fifth run of the packages, whose tests in real time passed | A regression of `Watch`: about 3,970 of 4,100 repetitions failed at 226f9630. | None of about 4,100 failed at eba38515. |
