@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their figures, and what failed. It describes the code of its time, which [the manual](../README.md#documentation) may have superseded.
-[Outcomes](bug-outcomes.md) has a row for each bug of version 0.3, and [bugs/](bugs) the records of single bugs.
+[Outcomes](bug-outcomes.md) has a row for each bug of versions 0.4 and 0.3, and [bugs/](bugs) the records of single bugs.
 
 ## Leases and routing
 
@@ -21,6 +21,10 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Publishers, takeovers and moves
 
+- [IDs that are both an identity and a rank](publication-ids.md)
+- [The leases of `Watch` under a backlog](watch-leases-under-backlog.md)
+- [A takeover has a gap](takeover-gap.md)
+- [The live set marks each move](move-marks.md)
 - [One rule for publishers](publisher-confirmation.md)
 - [Takeovers without wall clocks, and the rules that remain](takeover-rules.md)
 - [A move is no restart](publisher-moves.md)
@@ -45,6 +49,8 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Frames
 
+- [When a viewer may skip, and where it starts](viewer-results.md)
+- [When an origin acknowledges an ended log](acknowledgement.md)
 - [Frames as a log](track-log.md)
 - [What the Go package reports about a track](go-client-results.md)
 - [An event loop for media](media-loop.md)
@@ -59,6 +65,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Transports and client protocols
 
+- [What a moq-lite viewer gets when the end of a MoQT group is assumed](assumed-ends-of-moqt-groups.md)
 - [An own QUIC for peer links](peer-quic.md)
 - [Congestion control on peer links](congestion-control.md)
 - [CPU cost of the transport](transport-cpu.md)
@@ -72,6 +79,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Access and the fleet
 
+- [`events` merges the streams of three relays](merged-event-streams.md)
 - [Revocation, strict tokens, and what other implementations refuse](access.md)
 - [Tokens, reports, the peer QUIC and browsers](access-and-health.md)
 - [Limits of clients](client-limits.md)
@@ -86,6 +94,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Simulation, lab and tests
 
+- [Whole relays in virtual time](relays-in-virtual-time.md)
 - [Simulation: what it found, and how each fault was fixed](simulation.md)
 - [Simulating two builds and overload](simulation-of-builds-and-overload.md)
 - [A million schedules](a-million-schedules.md)
@@ -101,6 +110,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Large runs and comparisons
 
+- [Standbys at 600 relays, against 0.4](standbys-at-600-relays.md)
 - [Measurements of the rebuilt core](measurements.md)
 - [600 relays on several machines](several-machines.md)
 - [Hosts that are lost or partitioned during a run](lab-host-faults.md)

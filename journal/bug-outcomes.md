@@ -1,4 +1,214 @@
-# Outcomes of the bugs of 7e914c8
+# Outcomes of bugs
+
+## The bugs of 0.4 (d9f5f8de)
+
+A reference names a report by model testers or a model reviewer, and the number of a find in it. K and L are bugs that 0.4 had already recorded. Names in lower case are their reproductions on real processes.
+`core`, `clients` and `operator` are three later reports on 0.4. Those that end in `fixes` are on the fixes below.
+
+### Announcements
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `announcements` 1, 2 | Fixed; one remainder is open beside 0.3 and 0.4 | `TestMovesAndRestartsReuseNoIDAndKeepAllRanks`, `TestIDThatTheNextProcessReusesGetsItsNewName`, `TestIDThatIsReusedDuringAPartitionGetsItsNewName`, `TestTablesWithStandbys`. `standby-rolling-restart` and `standby-reuses-ids` pass, also with the origins or the receivers on 0.4, and with receivers of 0.3. Open: `TestMiddleStandbyReusesNoIDOfAnEarlierProcess`. |
+| `announcements` 4; K31 | Fixed | `TestStandbyKeepsItsRankThroughManyMoves`; `standby-move-takes-over` and `k31-standby-id-collision` pass. |
+| `announcements` 5 | Fixed | `TestMoveDoesNotUndoATakeoverInTransit`; `move-undoes-takeover` passes, also with the old origin and the distant relay on 0.4. |
+| `announcements`, the lead on `isTableComplete` | Fixed | `TestStandbyThatMovesToARelayWithoutItsClaimsStaysAStandby` |
+| `announcements`, the lead on `findRun` | Fixed if the publisher ended the name | `TestStandbyThatEndsItsNameAndPublishesItAgainTakesOver`. A new process under the same hop ID that never ended it is a move: [the two histories](publisher-moves.md#what-stays-open). |
+| `versions` 7 | Fixed | `TestStartPassesATableWhateverTheWallClockOfItsOrigin`; `slow-clock-delays-start` passes, with 137 ms. |
+| K27 | Fixed for `Watch`, and for other subscribers if the winner returns first; else open | `TestRestartedRelayShowsNoTakeoverByItsReturningStandby`, `TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay`, `TestMoveDuringATransitCrashIsNoRestart`; `k27-shared-relay-restart` passes. Open: `TestRestartedRelayDoesNotAnnounceAStandbyThatReturnsFirst`. |
+| K30 | Fixed for current relays; open beside 0.3 | `TestMoveDuringATransitCrashIsNoRestart`. 0.3 passes no runs on: `TestStandbyWhoseClaimHasCrossedTheReleaseKeepsItsRank`. Seed 940000467 still fails, and 940000840 passes. |
+| New, from the family `ranks`: a returning standby passes other standbys; a crashed relay's publication starts after the end of its run; a former standby ends in a short fault | Fixed | `TestStandbyThatReturnsToItsRestartedRelayKeepsItsRank`, `TestRanksThatWereOnceLost`, `TestLostSessionDoesNotStartAfterTheEndOfItsRun`, `TestAnnouncedStandbyOutlastsAFault` |
+| K23 | Not reproduced, but for one seed that is K29 | `second-cut` 240600138 and `lost-end` 300250521 pass with 200 run seeds each. 220250145 has 15 of 17 relays on 0.3, and fails with 1 of 200. |
+| K26 | Fixed, by the renewals during a drain | `TestLeaseRunsFromTheExitOfADrainingRelayAtAnyRoundTripOfThePublisher`. `moq-cli` 0.14.10 with 2.2 s of downtime restarted in 3 of 4 protocol versions on 0.4, and in none now. A downtime beyond the lease still restarts. |
+| K28 | Open, not attempted | `TestPublicationThatIsReplacedUnderTheSameHopIDDoesNotReturn`. An argument that no fix is possible, which nobody has checked: a client that republished just after its listing sends the same bytes, and needs a start within 3 s and then a restart. |
+| K29 | Open, not attempted | `TestRecordedSchedulesOfKnownIssues` |
+| K33 | Open, not attempted | `TestRetransmittedStartReachesTheDrainingRelayFirst`. The move of a slow table to 0.3 has no test. |
+| K88 | Open, not attempted | `TestManyStandbysOfALargeTableDoNotWaitForItsListing` |
+| K89 | Open, not attempted | No test, since it has no trace. |
+| K90 | Open; traced, not attempted | `TestStartAtTheHopLimitIsTimely`, `TestRecordedSchedulesOfKnownIssues/detour-7713`. The request for fewest hops crosses the path, and the new route crosses it again. |
+| K91 | Open; traced, not attempted | `TestStartAfterACutOfALongPathThroughTheReleaseIsTimely`. In `short-cut` 2849 a relay of 0.3 passes on no proof for 0.7 s. That schedule and 3288 fail with 8% and 5% of 1,500 run seeds. |
+| K92 | Fixed | `TestRecordedSchedulesPass/standby-after-a-pause` |
+| K93 | One cause is fixed; the others are open | 1100009820: `TestSnapshotCrossesALineWithoutARoundTripPerLink`. 1300028188 and 1200051777 are on paths at the hop limit, as in K90. In 1200083764 relays of 0.3 delay a snapshot by 1 s, twice. 220302415 and 1400000009 pass with 200 run seeds each, and 1200035205 with its own. |
+| K94 | Open, not attempted | `TestAnnouncementIsTimelyAfterExtremeRateDecrease` |
+| `core` 8 | Open; a fix was undone | `TestTableIsNotCompleteBehindAReleaseThatHasJustStarted`. Waiting until the peer's uptime is 3 s (in 6201c433, link/table_report.go) passed the case. Its extra frames moved the two K91 seeds of `TestTargetedFamilies` into failure, at an unchanged failure rate. |
+| The new families and 200,000 schedules | Families done; 36,562 schedules run | On 0.4, `standby-restarts`, `standby-partitions` and `slow-subscribers` fail in 5, 3 and 4 of 16 schedules. The sweep was at 6201c433, before the move marks: 28,120 of current relays had 3 failures, all of `ranks` and fixed since; 4,932 with 0.4 had 3, each with origin and receiver on 0.4; 3,510 with 0.3 had none. No sweep ran on the final code. |
+| `announcements` 3 | Fixed | `TestStartsAndEndsAlternateAndConvergeWithAnyBacklog` (moq-lite-04 to 07, leased, MoQT, events); `takeover-during-initial-table` and `takeover-behind-queued-starts` pass |
+| `history` 3 | Fixed | `TestWatchStartsNoHeldPublicationOnEvidenceFromBeforeALaterEnd`, `TestWatchReplacesAPublicationOnlyOnEvidenceFromAfterItsEnd`; `watch-reappearance` passes |
+| K9, K99 | Fixed | `TestTakeoverStartsNoNameWhosePublishersLeftBeforeItsEnd`, `TestTakeoverStartsNoNameAfterBothDepartures`; `k9-takeover-after-departures` passes. Relays of 0.3 and 0.4 keep the defect for their own subscribers (allowance `release-takeover`). |
+| L1 | Fixed, but not confirmed at scale | The cause is that of K9. [Six runs](standbys-at-600-relays.md) had no reappearance, but neither had five of 0.4. |
+| K1 | Fixed | `TestDelayedEndPassesNoGateOfAnyRelay` (strict), `TestStandbyPassesNoGateThatFollowsItsConfirmation`; `k1-delayed-end` passes. Not for a client without echoes that has over 256 names, or whose answers take over 875 ms. |
+| K97 | Open | Fixed where the origin knows another publisher of the name (K1). For an only publisher the same rule would ask every client of a busy relay all the time: `TestDelayedEndPassesNoGateThatAnExpiredLeaseHasSet`. The unbounded 5 s are K8. |
+| K25 | Open | `TestMoQTEchoThatOvertakesAnEndStartsNoName`. No fix tried: until the reset arrives, a client that has ended the name and one that ends it later send the same bytes, and MoQT has no request that is ordered after an end (journal/moqt.md). That may amount to "No fix is possible"; nobody has checked it. |
+| `review` A1 | Fixed | Up to 15 s of lateness: `TestMoveWhoseClaimWaitsBehindABacklogEndsNothing`, `TestMovesWhoseClaimsOutlastTheLeaseEndNothing`. Not for a move to a relay that lacks the previous publication. Beyond 15 s it is open: `TestMoveWhoseClaimOutlastsItsMarkEndsNothing`. |
+| `review` A2 | Fixed | `TestLateRelayEndsNoNameWhosePublisherMovesAfterACrash`: 3,956 false ends before, 0 now |
+| `review` A4 | Fixed | As K9 |
+| `limits` 9 | Fixed | `TestViewerCannotRestartABroadcast`; `viewer-restarts-broadcast` passes |
+| `clients` 2 | Fixed | `TestWaitForRetransmissionsEndsWhenTheClientHasRead`, `TestStalledViewerHasTimeToReadTheLastGroupsBeforeFIN`; `websocket-stall-at-completion` passes |
+| `clients` 5 | Fixed | `TestSlowHandlerOfAnExpiryEndsNoRenewedName`, `TestSlowHandlerDuringAFailoverEndsNoRepeatedName`; `slow-handler-false-ends` passes |
+| `core` 1 | Fixed | `TestMoveOfAPublisherRestartsNoNameInASlowWatch`; `publisher-move-slow-watch` passes |
+| `core` 2 | Fixed | `TestSlowWatchThatMovesWithItsPublisherRestartsNoName`; `watch-moves-with-publisher` passes |
+| `core` 9 | Fixed for up to 341 `Watch` calls of a client | `TestDrainRestartsNoNameOfManySmallWatches`, `TestManySlowWatchesLoadTheirTablesWithoutAnEnd`; `many-watches-move` passes |
+| `core` 5 | Fixed | `TestOutageOfALargePublisherDelaysNoOtherEventInWatch`; `lease-report-delays-ends` passes (5.7 s to 0.14 s) |
+| K12 | Fixed | `TestEndThatIsLostDuringADownlinkCutIsInTime`, and the two former expected failures of internal/transport/liveness; `k12-downlink-cut` passes (7.3 s to 3.5 s) |
+| `core` 6 | Fixed | `TestListingsOfTheRelayDoNotExhaustAPublishersRate`; `listing-rate-limit` passes (7.8 s to 0.13 s) |
+| `core` 7 | Fixed | `TestPublisherJustBelowTheAssumedRoundTripRecoversFromALoss`; `slow-publisher-distant-relay` passes (18 s to 1.1 s) and so does `slow-publisher-short-cut` |
+| K8 | Open, not attempted | The three expected failures of interop/js/congestion_test.go |
+| K24 | Open | Its main cause is fixed (`TestNameThatEndsInTheFirstOfTwoOutagesAfterALostPingEndsInTime`): 2 instead of 9 late ends in 720 random sessions. Without the timeout of a hold there were no fewer, and 100 of 180 congested sessions had false ends. Expected failure: `TestNameThatEndsInTheFirstOfTwoOutagesEndsInTimeAfterALateAnswer` |
+| The lead of `core` on a reappearance in `Watch` (seed 12) | Open, not attempted | By its description the end was in transit when the standby left |
+| `late fixes`, a fallback of 0.3 (regression of 3952fe24) | Fixed | `TestPublisherMovesToAPlainRelayOnlyAfterALastingIsolation`; `short-peer-cut` and `short-uplink-cut` pass (one run each) |
+| `late fixes`, `uplink-rate-drop` (regression of the fix of K12) | Open, kept on purpose | A whole lease of packets without a new acknowledgement is also the input of K12, and a timely end comes first. The case still fails with a buffer of 5 s. |
+| `late fixes`, `successor-after-crash` (regression of c5bea9be) | Fixed | `TestSuccessorStartsInTimeInAWatchThatFailsOver`; the case passes (first frame after 3.3 s instead of 6.3 s; 0.4: 3.0 s), and `k27-shared-relay-restart` still does. The hold remains if `Watch` returns to the same address, so also behind a load balancer. |
+| K88 | Open, not attempted | `TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime` (expected failure) |
+
+A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-600-relays.md), are new and open, without a test.
+
+### Frames and the Go client
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `frames` 1 | Fixed | `TestLaterLogDoesNotEraseTheResultOfAnUnansweredQuery`; `outage-before-first-frame` passes |
+| `history` 1 | Fixed | `TestSuccessorSkipsNothingOfItsWaitForAPredecessor`, `TestMutedLogSkipsNothingWhileItAwaitsItsEnd`; `late-frames-skipped` and `successor-group-skipped` pass |
+| `review` D, late answer | Fixed | `TestLateAnswerStartsAtTheGroupThatWasNewestAtTheCall`, `TestLateAnswerBesideThePreviousReleaseStartsAtAnEstimatedGroup`. Beside 0.4 the start is estimated and the result unverified. An answer within 1 s still counts as the state at the call. |
+| `review` D, a relay's own delay | Fixed | `TestStallOfARelaySkipsNothing`, `TestPauseOfAProcessSkipsNothing`. A viewer's relay of 0.4 still skips. |
+| `review` D, unread previous log | Fixed | `TestLateAnswerIsPrecededByTheLogsThatWereStoppedDuringTheWait`, `TestLateAnswerIsPrecededByALogThatWasCompletedDuringTheWait` |
+| `review` D, refusal after the end | Fixed | `TestRefusalAfterTheEndOfTheNameGivesAResult` |
+| `review` D, successor without a log | Fixed | `TestSuccessorWithoutALogDoesNotSuspendTheResult` |
+| `history` 2 (`Subscribe`), `review` D, reconnections | Fixed | `TestTimeoutOfSubscribeCountsAcrossReconnections`; `reconnections-postpone-result` and `drains-postpone-result` pass |
+| `review` D, followed cursor without a timeout | Open | `TestStalledRouteOfAnAnnouncedLogGivesAResult`. A probe every 15 s was costed (133,000 queries a second for 2 million idle subscriptions) and not built. |
+| K35, K55 (`Subscribe`) | Fixed, as far as one lighter starved soak shows | Their known causes are the rows above. One starved soak (35 publishers, 100 busy loops, 132 s saturated, 556 calls) had no silent loss and no hang. The documented one with 70 publishers and 300 loops ran out of sockets in the harness. |
+| `history` 8, L5 | Fixed | `TestCrashedPublisherDelaysAShortSuccessorOnlyBriefly`, `TestFailureDoesNotWaitForTheResultOfACrashedPredecessor`; `short-successor-delayed` passes |
+| `frames` 4 (restart) | Fixed | `TestSlowHandlerFinishesAnOrderedLogBeforeItsSuccessor`, `TestOrderedSuccessorOfAnUnorderedLogSkipsNothing`; `ordered-slow-consumer-restart` passes |
+| `frames` 9 | Fixed | `TestSlowUplinkLosesNoneOfManySmallGroups`; `slow-uplink-small-groups` passes |
+| `history` 6 | Fixed | `TestLateObjectsOfALivePublisherFollowATakeover`, `TestLogThatIsMutedBeforeItsHeadIsKnownPassesItsRest`, `TestLogThatIsAnnouncedAgainBeforeACompletionPassesItsRest`; `late-frames-after-takeover` passes. |
+| K46 (first half) | Open in part | The tests of `history` 6 fix a stalled log. A known backlog that takes over 5 s is still cut off with an error: `TestSlowBacklogOfAReplacedLogIsPassedWhole`, and 1 or 2 of 2,640 calls of the last soak. Further turns would delay a live successor without limit. |
+| `history` 9, K46 (second half) | Fixed | `TestPublicationWhosePublisherHasLeftNeedsNoFurtherAnswer`; `false-delivery-unknown` passes. A publication that never answered still gives `unknown`, even if it had no frames: 4 of 3,178 calls of a soak with many takeovers. |
+| `frames` 3 | Fixed | `TestSlowViewerSkipsGroupsThatASmallCacheHasEvicted`; `slow-viewer-high-bitrate` and `slow-viewer-full-cache` pass |
+| `frames` 6 | Fixed | `TestSlowViewerOfAnOrderedTrackDelaysNoOther`; `slow-viewer-delays-others` passes (0.8 s; the uplink still carries 188 MB for 150) |
+| `frames` 13 | Fixed | `TestStartGroupAppliesToTheLogAfterAStoppedOne`; `start-group-after-stopped-log` passes |
+| `history` 7 | Fixed | `TestFailbackRepeatsAnOpenGroupThatTheViewerNoLongerCaches`; `failback-within-group` passes |
+| K53, beyond one network delay | Open in part | Fixed for an outage downstream of the origin: `TestViewerGetsNoLogWhoseEndAnOutageHasDelayedUntilAfterItsCall`. In the last soak, two viewers still got a track that was completed 0.55 s before their calls while its publisher was reconnecting. That was not traced, and has no test. |
+| K53, within one network delay | No fix is possible (argument not yet checked by anyone else) | A query leaves at the call, at 0, and its answer arrives at 100 ms with an end of age 50 ms. With 10 ms out and 90 ms back the track ended 40 ms before the call; with 90 and 10 it ended 40 ms after. The viewer's input is the same, and ignoring the second would lose due frames. |
+| K57 | Fixed | `TestRequestsThatReplaceEachOtherDoNotKeepAnUnconfirmedLocationAlive`; seed 602200092 passes |
+| `clients` 4 | Fixed | `TestSubscribeInAWatchHandlerNoticesAnEndThatTheHandlerDelays` |
+| `clients` 7 | Fixed by passing code 6 on at once | `lifted-block-resumes-ended-name` passes. The lead on a block at a transit relay was not rerun. |
+| New, from the simulation and soaks | Fixed | A retried refusal without a result (`TestRecordedSchedulesOfSubscribeCalls`); a skip that erased a loss (`TestSkipDoesNotEraseAReportedLoss`); an ordered log that waited for absent groups behind 0.3 (`TestOrderedLogBehindAnAdapterDoesNotWaitForGroupsThatNeverExisted`); a wait for good after a crash behind 0.3 (`TestAssumedAbsenceDoesNotAnswerForAPublicationThatWasSilentWhileItLasted`) |
+| `frame fixes` 2, 3 (regressions of the late answer) | Fixed | `TestLateAnswerBesideThePreviousReleaseStartsAtAnEstimatedGroup`, `TestLongWaitIsNoLossIfThePreviousLogEndedBeforeTheCall`; their four cases pass |
+| A busy loop between two loops of a relay | Fixed | `TestQueryForAnAssumedHeadIsRepeatedOnlyAfterADelay` |
+| New | Open | `TestLateAnswerAfterThePublishersExitFindsItsStart`: a needless `unknown` |
+| `frames` 2 | Fixed | `TestPublisherStaysWhileAViewerFetchesWhatTheOriginHasEvicted`, `TestOriginKeepsAnAcknowledgedLogWhileItIsBeingRead` (one and two loops), `TestSchedulesWithEvictionsConfirmNoLostObject`; `publish-exceeds-origin-cache`, `shutdown-with-full-cache` |
+| `frames` 2, siblings | Open | `TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups`. Its fix made every ordered track of over 15 s wait for its viewers, and was undone. |
+| `frames` 4, eviction | Fixed | `TestStalledConsumerOfAnOrderedLogLosesNothingAndDelaysNoPublisher`; `ordered-stalled-consumer` |
+| `frames` 5 | Fixed | `TestLastFramesOfANameThatEndsInAnOutageReachItsOrigin`; `unpublish-during-outage`. Not if the origin never returns: see `clients` 3. |
+| `frames` 7, `history` 5 | Fixed | `TestOrderOfALogCrossesADeliveryReport`; `ordered-lines-through-0.3`, `ordered-track-old-relay`. It needs a current publisher. |
+| `frames` 8, and its lead on plain publishers | Fixed | `TestViewerGetsTheFramesThatFollowedAnAbandonedQuery`; `resubscribe-at-0.3`. The lead has the same code path, and was not run. |
+| `frames` 10, and its lead on a long-lived `Producer` | Fixed | `TestLogIDsOfATrackDoNotRecurAndStateItsOrder`; `repeated-short-tracks` |
+| `frames` 11 | Fixed | `TestPublishFailsAfterASignalIfLinesAreUnacknowledged`, `TestPublishFailsAfterASignalIfALineIsUnsent`; `publish-signal-exit-status` |
+| `frames` 12 | Fixed | `TestUnpublishedProducerIsReleased`; `unpublished-producers-leak` |
+| `history` 2, `Shutdown` and `Close`; `review` D, `Close` | Fixed | `TestReconnectionsDoNotPostponeTheResultOfAWriter`; `reconnections-postpone-shutdown` |
+| `history` 4 | Fixed | `TestFormerOriginFindsAMovedLogBehindAnAdapter`; `resumption-stalls-old-relay` |
+| `history` 10, false error; K47 | Fixed | `TestFailbackRevokesTheErrorOfARetainedLog`; `standby-shutdown-false-error`. It needs a current origin. |
+| `history` 10, false success | Open | The reported case is fixed (`TestNextOriginDoesNotHideATakeover`; `takeover-shutdown-succeeds`). A takeover is still hidden if another viewer or a dead route reads the log at its end, or a fault loses the notice: `TestViewerThatHasNotFollowedATakeoverDoesNotHideIt`; 3 names in a default soak of 677 calls on the final code, and 49 in one of 1,401 calls with many takeovers. Two attempts failed: bugs/shutdown-misjudges-a-takeover.md. |
+| `history`, lead on `Unpublish` in a drain | Open | Reproduced, with its cause: `TestDrainingOriginDoesNotWaitForAViewerThatHasChangedItsRoute`; bugs/false-unknown-at-a-draining-origin.md |
+| `frames`, leads on SUBSCRIBE_DROP and on names of 6 ms | Open, not attempted | Not run |
+| K36 | Open | 10 of 30,000 schedules, each with the result `unverified`; 7 lack their first groups, since 0.3 states no age. No fix was tried. `TestViewerGetsTheFirstGroupOfALogThatBeganDuringAShortWait` |
+| K43, K44 | Open, not attempted | The cause of K44 is in the origin of 0.3. Neither has an expected-failure test. |
+| K49 | Open, not attempted | The ID that shows a tail behind 0.3 still has 20 bits. Only the reuse of IDs is fixed. No expected-failure test. |
+| L7 | Open, not attempted | By reading, no SUBSCRIBE_DROP is sent to an unbounded moq-lite-04 subscription, on purpose: its JavaScript clients stop reading after one. The track ends with code 26 instead of FIN. No expected-failure test. |
+| L8 | Not reproduced | Two relays, a Go publisher and a Go viewer, 300,000 groups in 300 s of virtual time: the heap grew by 3.3 MB from 20 to 40 s, and by 0.6 bytes per group after that. |
+| `clients` 1, `core` 3 | Fixed | `TestClientLeavesARelayThatBecomesIsolated`; `relay-becomes-isolated`, `restart-leaves-client-isolated`, `client-stays-at-isolated-relay`. Not for one host name with several addresses. |
+| `clients` 3 | Open | `TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback`. Moving first could start a name again after its end; not built: bugs/shutdown-after-a-crash-of-the-origin.md. |
+| `clients` 6 | Fixed | `TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated`; `refused-client-avoids-only-relay` |
+| `clients` 8 | Fixed for the cuts | `TestShortCutEndsNoNameAtADistantWebTransportWatcher`; `webtransport-watcher-cuts`. Open, without an expected-failure test: 5 of 80 simulated cuts at a round trip of 740 ms, and the crash with a distant fallback (not attempted). |
+| `review` E | Changed for clients that publish nothing; not measured | The same fix. Publishers still leave a silent relay after 2 s. |
+| `frame fixes` 1, 4, 5, 6 (regressions of these fixes) | Fixed, apart from the waits in the changelog | `TestSubscriberThatHasTakenATrimmedLogAndReportsNothingDoesNotFailThePublisher`, `TestRequestForAnExpiredStartDoesNotFailThePublisher`, `TestClientsThatLeaveAnIsolatedRelaySeeNoRestart`; `long-ordered-track`, `slow-viewer-fails-publish`, `expired-range-fails-publish`, `isolation-splits-clients`, `signal-distant-publisher` |
+| `clients` 9 | Fixed | `TestEmptyObjectsCountAsABacklog`; `publish-empty-lines` |
+| `core` 4 | Fixed | `TestPublisherWhoseUplinkIsCutMovesWithinItsLease`; `publisher-uplink-cut` |
+| `operator` 1 | Fixed | `TestFallbackThatHasRefusedTheCredentialsOnceIsDialedAgain`; `jwks-rotation-crash-failover` |
+
+### Access and operation
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `fleet` 1, `reports` 3 | Fixed | `TestDeadHTTP2ConnectionIsReplaced`, `TestPollsReplaceAnOldConnection`; the three cases pass |
+| `reports` 5, `source-key-case-lifts-block` | Fixed | `TestTruncatedResponseLiftsNoBlock`, `TestKeysThatDifferOnlyInCaseAreRefused`; both cases pass. A cut file is protected only if `version` is last. |
+| `reports` 4, K69 | Fixed | `TestBlockBelowAnAnnouncedNameStopsItsTracks`; `block_below_published_prefix` passes. The takedown of 47 s on a saturated host was not run. |
+| `fleet` 9, 10; `limits` 12 | Fixed | `TestRelayAcceptsNoAdminCertificateBeforeItsSource`, `TestLastKeyThatLeavesASetIsRevoked`, `TestRenewalWithAnEarlierExpiryReplacesTheKeyAndTheExpiry`; the cases pass |
+| K63 | Open, not attempted | `TestTokenForAnExactNameGrantsNothingUnderIt`. The narrow meaning would change the stored tokens of current tools. |
+| K65 | Open, not attempted | `TestBlockAtTheOnlyTransitRelayHidesTheName`. No fix is possible if no relay of the path has the block, which a model tester checked. |
+| `fleet` 2, `reports` 2 | Fixed | `TestSpareLinkOfADNSNameIsNotExpectedAfterARestart`; both cases pass. 60 relays with DNS went from 0.4 to this version and back, with 8 random interruptions, one deployment each way per relay, and no end at a watcher. That was one run, before the repairs of `access fixes`. |
+| `fleet` 4, `rollback-ends-cordon` | Fixed | `TestRollbackRevertsAnUpgradeThatLaterRunsHaveContinued`, `TestRollbackLeavesACordonedRelayOut`; the cases pass |
+| `fleet` 5, 6, `rollout-batch-ignores-dead-relays` | Fixed | [Five tests](bugs/rollout-takes-silence-for-evidence.md); the cases pass |
+| `fleet` 7, K75 | Fixed | [Four tests](bugs/rollout-loses-deploy-commands.md); the cases pass. A kill can cost a second restart. |
+| `fleet` 12; the manual's errors | Fixed | `TestLinkOutlastsItsEntryInTheSource`, `TestNewRegionReversesNoLinkOfTheBase`, `TestCSVAsPeopleSaveIt`; the case passes |
+| `events-admin-token-rotation`, `config-check-access-log`, the lead on `token issue` | Fixed | `TestRunningCommandFollowsATokenRotation`, `TestConfigCheckRefusesAnAccessLogThatCannotBeOpened`, `TestTokenIssueFailsIfItCannotWriteTheToken`; the cases pass |
+| `reports` 7; `operator` 9, 11 | Fixed | [Two tests](bugs/fleet-commands-confuse-relays.md); the cases pass |
+| `operator` 2 to 5, 10 | Fixed | [Four tests](bugs/rollout-misjudges-earlier-runs.md); the cases pass |
+| `operator` 6, 7, 12 | Fixed | `TestReloadReadsAKnownSourceBeforeItApplies`, `TestVariablesListAudiencesAndIssuers`, `TestDeniedSubjectIsUnauthenticated`; the cases pass |
+| `access fixes` 1 to 12 (nine are regressions of these fixes) | Fixed | Eleven cases pass. That of `plan` compares whole outputs with those of 0.4, whose `version` is elsewhere. Finds 5 and 9 have no test in the project. |
+| `late fixes`, `hub-restart` (a regression of the fix of `clients` 1) | Open | No expected-failure test. A move only to relays that report their state would keep a publisher at an isolated relay beside a working one of 0.3. |
+| `late fixes`, `earlier-groups` (a regression) | Fixed | `TestMoQTGroupBelowTheFirstIsReported`; the case passes |
+| `event fixes` 2, 3 | Fixed | [Two tests](bugs/merged-streams-delay-ends.md). Their cases were not run again. |
+| `event fixes` 1 (a regression) | Kept; the manual's steps are changed | READY=1 waits for silent peers, so the installation uses `--no-block`. |
+| `fleet` 3, `reports` 1 | Fixed | `TestFaultsOfFollowedRelaysEndNoLiveBroadcast`, `TestRelayThatDialsNobodyInAPlannedMeshIsNotReadyWithoutALink`; the three cases and `events_cordoned_isolated` pass |
+| `operator` 8 | Fixed | `TestFaultsOfFollowedRelaysEndNoLiveBroadcast`, `TestFullBacklogKeepsTheDirectoryExact`; `events-backlog-relay-isolated` passes |
+| `reports` 8 | Fixed | `TestWebhookRepairsARequestThatIsAppliedAfterItsRetry`; `webhook_late_duplicate` passes with the handler of 0.4 |
+| K73 | Fixed | `TestPauseOfAFollowedRelayLosesNoShortBroadcast`; both `k73-*` pass. A name that all three relays had lost still returns from a replacement no sooner than 5 s after its end, since no reappearance comes first |
+| K74 | Fixed; open if the silent relay is of 0.4 | `TestPauseOfAFollowedRelayDelaysNoEndPastFiveSeconds` (its case `0.4` is an expected failure); `k74-late-end` passes with 4.53 s |
+| `history` 11 | Fixed | `TestSeveralStreamsOutputEachChangeOnce`, `TestAudienceCountsASessionThatEndsDuringTheQueryOnce`; both cases pass |
+| K78 | Fixed at the origin | `TestCrashOfAPublisherDuringAPauseOfItsOriginIsATimeout`. By reading, a neighbor that was paused too can still report a departure (no test) |
+| K72 | Fixed | `TestAccessLogLacksAtMostAMinuteAndCountsNoByteTwice`; `k72-crash-loses-bytes` passes. The fsync for a crash of the host is not tested |
+| `fleet` 8, `reports` 11 | Fixed | `TestFullDiskLosesAndDamagesNoAccessRecord`, `TestPartialLineOfACrashDamagesNoLaterRecord`; both cases pass |
+| K77 | Open in part | `audience` now exits with 3 for bytes without a name (`TestAudienceFailsIfBytesLackTheirName`). A failing log keeps 64 MiB and counts what exceeds that. Bytes in flight: open, not attempted (`TestBytesThatACrashedViewerHasNotReceivedAreNotBilled`) |
+| `systemd-ready-before-source`, `reports` 10 | Fixed | `TestRelayHasNotStartedWithoutItsSourceOrTheTableOfASilentPeer`; both cases pass. A relay whose dialed peers are all known to be absent, or that dials nobody, still sends READY=1 while `isolated`, or a fleet could not be started one relay at a time |
+| `fleet` 11 | Fixed | `TestRelayThatListsOnlyItselfIsReadyOnceTheOthersHaveClosed`; the case passes |
+| Lead: a lone relay gives 503 when others join | Fixed | `TestSolitaryRelayStaysReadyWhileNewRelaysJoin` |
+| Lead: a relay that dials nobody is ready in a partition | Fixed with a `source`; otherwise no fix is possible (a model tester checked the argument) | `TestRelayThatDialsNobodyInAPlannedMeshIsNotReadyWithoutALink`. Without a source, a fleet of one and a restart in a partition give the same settings and no packet, and a relay stores nothing |
+| Lead: `events` reads `--admin-ca` and `--admin-cert` once | Fixed | Commands read their files again after a refusal. Only the token has a test. |
+
+### MoQT and FETCH
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `protocols` 1 | Fixed | `TestFetchFromAStoppedMoQTTrackReachesThePublisher`; `stopped-track-subscription` and `stopped-track-fetch` pass |
+| `protocols` 2 | Fixed | `TestMoQTSubscriptionContinuesInAFurtherLogUnlessThatDiffers`; `foreign-failover-moqt-viewer` and `join-at-stop` pass |
+| `protocols` 3 | Open, not attempted | It needs a splice by object ID in the cursor and in each kind of viewer. Four expected failures: see the known issues. |
+| `protocols` 4 | Fixed | `TestMoQTObjectThatReopensItsGroupReachesALiteViewer`, `TestMoQTObjectAfterTheFINOfItsGroupIsReportedToALiteViewer`; `late-subgroup` passes |
+| `protocols` 5 | Fixed | `TestMoveOfAPublisherContinuesItsSubscriptions`; `fetch-after-move` and `hls-video-after-move` pass |
+| `protocols` 7 | Fixed | For 05 and 06: `TestFrameThatHasLostItsTimestampGetsTheRelaysTime`; `timestamps-after-failover` passes |
+| `protocols` 8, `reports` 9 | Fixed | `TestSmallPacketOfAnUnknownConnectionGetsAShorterStatelessReset`; `reset-after-restart` and `stateless_reset_small_packets` pass |
+| `protocols` 9, `moqt_track_status_largest` | Fixed | `TestFirstMoQTViewerLearnsTheLargestObject`, `TestIdleMoQTTrackWithoutAFillIsNotEmpty`; both cases pass. Without a fill, the object ID is understated. |
+| `protocols` 10, four of five cases | Fixed | `TestMoQTInputAfterTheAssumedEndOfItsGroup`, `TestLiteFetchOfAMoQTGroupWithoutItsStartIsReset`, `TestMoQTFetchReachesDistantGroupsOfALitePublisher`, `TestFetchFromATrackWithoutGroupsIsAnswered`; their cases pass |
+| `protocols` 10, `fetch-completed-track` | Open, not attempted | The answer is "unknown", which is no false statement. `TestFetchFromACompletedMoQTTrackReachesThePublisher` |
+| `protocols` 11, `moqt_subgroup_reset_spreads` | Fixed | For subgroup IDs below 60: `TestResetOfAMoQTSubgroupLeavesTheOthersCompleteAndItsIDsUnknown`; both cases pass |
+| `reports` 6 | Fixed | The same test; `moqt_fetch_after_subgroup_reset` passes. The newest group is still affected. |
+| `moqt_lower_group_id` | Fixed | In part. Reported from 2 s after the publisher's answer on, never delivered: `TestMoQTGroupBelowTheFirstIsReported`; the case passes |
+
+### Drains and tests
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| review B | Fixed | A drain renews until the exit. `TestDrainAndRestartCauseNoGapForADistantPublisher`, `…BehindALongLinkCauseNoGap`, `TestViewersThatLeaveDuringADrainCauseNoGap…`, all with a restart of 2 s |
+| K86 | Fixed | `TestStandbyAtADrainingRelayStartsInTime` |
+| K110 | Fixed | The margin that a busy host used up is gone (review B), and the test runs in virtual time. The cause of that one CI run stays unproven. |
+| K111 | Not reproduced | Fixed in 0.4. `TestFramesArriveExactlyDuringARollingUpgradeAndRollback` passes with both releases, and runs beside no other test. |
+| K112 | Fixed | Its six tests run in virtual time. `Drain` can still return before the sockets are closed, which only matters to a test: the process exits then. |
+| K113 | Not reproduced | Its test already ran in virtual time. |
+| K114 | Fixed | For `internal/relay` and `TestDrainingTransitRelayDelivers…`: virtual time. `interop/moqrelay/run` is not in CI and is unchanged. |
+| K115 | Not reproduced | `TestRefusedReplacementWithdraws…` passed 20 of 20 in virtual time. |
+| K116 | Open | Fixed: stalls are subtracted (`TestStallsAreSubtractedFromAnIntervalAndDoNotRestartIt`), and `TestStarvedRelayKeeps…` has no skip. Not attempted: `TestFleet` checks no false end in CI. The simulation's mixed tests still skip without the tag `release`, which CI sets. |
+
+### The others
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `versions` 1 to 5 | Open, not attempted | `TestRoutesThroughAnExternalRelayFollowTheMesh` |
+| `limits` 6 | Open, not attempted | `TestNameWithAStandbyMovesInAFullTable` |
+| `moqt_end_of_track`, `moqt_max_cache_duration`, `moqt_mandatory_property`, `session_rule_violations` | Open, not attempted | Expected failures in internal/relay/moqt_known_issues_test.go |
+| K15, K19, K32, K37, K45, K62, K70, K71, K84, K87, K95 | Open, not attempted | The expected failures of the known issues |
+| `versions` 6; `protocols` 6; `limits` 1 to 5, 7, 8, 10, 11; the other mismatches of `reports`; `review` A3, C; L2 to L4, L6 | Open, not attempted | No expected-failure test yet |
+| K2 to K7, K10, K11, K13, K14, K16 to K18, K20 to K22, K34, K38 to K42, K48, K50 to K52, K54, K56, K58 to K61, K64, K66 to K68, K76, K79 to K83, K85, K96, K98, K100 to K109 | Open, not attempted | No expected-failure test yet |
+
+## The bugs of 0.3 (7e914c8)
 
 `#n` is the known issue on line n of `git show 7e914c8:README.md`. N and D are those that reviews of that release found: lost data and wrong answers, and deployment.
 A condition is one of docs/guarantees.md. Model reviewers that wrote none of the code checked the outcomes "impossible" and "unsupported release", and the rows follow their verdicts.
