@@ -61,6 +61,7 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K88 | Open, not attempted | `TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime` (expected failure) |
 
 A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-600-relays.md), are new and open, without a test.
+So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md), which has one.
 
 ### Frames and the Go client
 
