@@ -39,6 +39,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Large reroutes and overload](large-reroutes.md)
 - [Starved hubs](starved-hubs.md)
 - [Standbys and hubs under load](standbys-and-hubs-under-load.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Where a storm's time goes](storm-cost.md)
 - [CPU time in storms](storm-cpu.md)
 - [CPU time under steady churn](steady-cpu.md)
