@@ -63,3 +63,10 @@ They are crude patches to 0.4, by a model that wrote none of the code. Each row 
 
 Change 2 saved a third of the relays' CPU time, but added 40 ms to a quiet mesh, delayed frames, and had a threshold for one shape of mesh. Change 3 alters the test, so it only shows that gateways starve, and no later figure uses it.
 With 1 and 2, a rolling upgrade of `flat` still had 17,952 late starts instead of 487,949, and the cold table of 1,000 relays took 19 to 24 s instead of 26 to 28.
+
+## The questions for several machines
+
+One machine cannot answer these, since its relays share all cores and it holds few subscriptions:
+
+1. Does a host that loses CPU time to other programs slow the starts at the other hosts? Eight hosts of 8 cores are the fewest on which one host is a small part of the mesh and none is saturated otherwise.
+2. What does the storm take with all 2 million subscriptions and a connection per publisher? That [needs 16 such hosts](lab-production-scale.md).
