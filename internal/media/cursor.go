@@ -30,6 +30,7 @@ type cursor struct {
 	shownID                 uint64 // See Viewer.SetAnnouncedAs.
 	announcementNumber      int    // Among those of the viewer, from 1.
 	firstAnnouncementNumber int    // The lowest of the cursors that it has replaced.
+	successorID             uint64 // Of the publication that has taken over from its own, or 0.
 
 	isFollowed      bool // Its log is the announced one.
 	hasHead         bool // It is not followed, and progress.limit is the writer's head from after that.
@@ -77,6 +78,9 @@ type progress struct {
 	endedPublications []Publication
 	splicedLog        LogID      // The unverified log that this one continues after a move, or 0.
 	nextLog           *LogHeader // A later log of the same publisher, or nil.
+	noticeID          uint64     // Of the notice of a takeover that its writer may have, or 0.
+	// supersededNoticeIDs are those of earlier notices that have yet to be revoked.
+	supersededNoticeIDs []uint64
 }
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
@@ -95,6 +99,7 @@ func (c *cursor) startReading(r *replica, p *progress) {
 		}
 	}
 	c.state, c.progress = cursorReading, p
+	p.supersedeNotice()
 	c.isSequential = r.header.Properties.IsOrdered && !c.mayStartBeforeLog(r)
 	c.applyPreferences()
 	c.attachTo(r)
@@ -168,7 +173,7 @@ func (c *cursor) reviewReading() {
 	}
 	isBounded := c.hasHead || r.hasEnded() || c.isGone()
 	if !c.isFollowed && !isBounded && !c.isContinued() && (!c.outlastsAnnouncement() && !c.isRepeatingQuery || t.isDue(c.retryTime)) {
-		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
+		t.awaitReply(&c.waiter, c.makeHeadQuery())
 	}
 	switch c.reviewOptionalRange(); {
 	case len(c.pending) == 0:

@@ -102,13 +102,19 @@ func (c *cursor) takeEvent() (event Event, isFound bool) {
 		return Event{}, false
 	}
 	event = c.events[0]
-	c.events = removeAt(c.events, 0)
+	if c.events = removeAt(c.events, 0); event.Kind == EventStart {
+		c.reviewNotices()
+	}
 	return event, true
 }
 
 func (c *cursor) handleEnd(end Record) {
 	if c.end = end; end.Reason == EndCompleted && !c.precedesCompletion {
 		c.discardSuccessors()
+	}
+	if !end.IsAssumed {
+		c.supersedeNotice()
+		c.reviewNotices()
 	}
 	if end.Reason != EndStopped && !end.IsAssumed && !c.header.IsUnverified {
 		c.endedPublications = c.replica.publications

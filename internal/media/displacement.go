@@ -6,7 +6,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// displacement is what a writer knows of the viewers that a takeover has removed from its log.
+// displacement is what Cancel tells a writer of the viewers that a takeover has removed from its log. It is all that
+// the writer knows of those without a takeoverNotice: viewers of version 0.4, those behind adapters, and plain subscribers.
 type displacement struct {
 	isDisplaced bool
 	head        Position    // Where they stopped.
@@ -65,7 +66,7 @@ func (r *replica) reportReturn() {
 // isWithheld reports whether objects followed a takeover of the name, and no viewer has returned for them.
 func (w *Writer) isWithheld() bool {
 	s := &w.displacement
-	return s.isDisplaced && len(s.finalReaders) == 0 && s.head.IsBefore(w.replica.head)
+	return w.hasObjectsAfterNotice() || s.isDisplaced && len(s.finalReaders) == 0 && s.head.IsBefore(w.replica.head)
 }
 
 func (d *reader) isSubscription() bool {

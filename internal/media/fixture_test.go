@@ -221,7 +221,7 @@ type testViewer struct {
 
 func (m *testMesh) addViewer(edge *testNode, publication Publication, config ViewerConfig) *testViewer {
 	client := m.addNode(Config{})
-	config.Track = testTrack
+	config.Track, config.ID = testTrack, uint64(len(m.viewers))*1001
 	v := &testViewer{Viewer: client.AddViewer(config), link: client.routeThrough(edge)}
 	v.SetAnnounced(publication)
 	m.viewers = append(m.viewers, v)

@@ -40,7 +40,9 @@ type Query struct {
 	Track       Track
 	Publication Publication
 	Log         LogID
-	Via         Publication // For QueryLocate.
+	// Via is for QueryLocate. In a QueryHead it is the zero value, or has the ID of a takeoverNotice. Its Origin
+	// is then the ID of the successor's publication, or for a revocation that of the log. Version 0.4 ignores that.
+	Via Publication
 	// ResumeGroup is for QueryCurrent: 1 plus the first group that a viewer asks for or lacks of an earlier log, or 0.
 	// If Log is unverified, it also states that the same publisher has sent that group before it moved.
 	// For QueryHead it is 0, or 1 plus an age of the log in milliseconds, which asks for Answer.StartGroup. Version 0.4 ignores that.

@@ -199,11 +199,13 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 			continue
 		}
 		limit := v.end
+		p.supersedeNotice()
 		p.nextLog = new(next.header)
 		if p.header.ID == next.header.Previous && next.header.PreviousHead.Group <= MaxNumber {
 			limit = getEarlier(limit, next.header.PreviousHead)
 		}
 		if !p.limit.IsBefore(limit) && !p.end.IsAssumed && len(p.remainder) == 0 {
+			v.revokeNotices(p, next.getLocation())
 			continue
 		}
 		index := slices.IndexFunc(v.cursors, func(other *cursor) bool { return other.progress == p && other.state == cursorReading })
@@ -217,6 +219,7 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 		earlier := v.cursors[index]
 		earlier.hasSuccessor, earlier.hasHead = true, true
 		earlier.setLimit(limit)
+		earlier.reviewNotices()
 	}
 }
 

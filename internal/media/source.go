@@ -83,6 +83,9 @@ func (n *Node) HasSource(broadcast string, publication Publication) bool {
 func (s *Source) serveQuery(q *query) {
 	w := s.findNewestWriter(q.Track.Name)
 	switch {
+	case q.IsRevocation():
+		s.handleRevocation(q.Query)
+		q.deliverReply(reply{refusal: Refusal{IsAbsent: true}})
 	case q.Kind == QueryCurrent && w != nil && (w.replica.header.ID != q.Log || !w.replica.hasEnded()):
 		w.expectSubscriber()
 		q.deliverReply(reply{replica: w.replica})

@@ -171,7 +171,7 @@ func (c *cursor) followNextLog() {
 	question := Query{Publication: c.publication, ResumeGroup: c.getResumeGroup()}
 	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, c.announcementNumber, c.shownID, question)
 	next.isFollowed, next.isMuted, next.mayInterrupt = c.isFollowed, c.isMuted, c.mayInterrupt
-	next.leaveTime, c.hasSuccessor = next.startTime, true
+	next.leaveTime, next.successorID, c.hasSuccessor = next.startTime, c.successorID, true
 	c.stopFollowing()
 	if !c.replica.hasEnded() {
 		c.retryCount++

@@ -22,9 +22,10 @@ type track struct {
 	hasInput  bool        // Since the last review.
 	heapIndex int         // In Node.schedule, or -1 after the removal.
 
-	viewers  []*Viewer
-	replicas []*replica
-	queries  []*query
+	viewers     []*Viewer
+	replicas    []*replica
+	queries     []*query
+	revocations []*revocation
 }
 
 func (t *track) reviewState() {
@@ -42,8 +43,9 @@ func (t *track) reviewState() {
 		r.reviewState()
 	}
 	t.replicas = slices.DeleteFunc(t.replicas, (*replica).releaseIfExpired)
+	t.reviewRevocations()
 	t.reviewQueries()
-	if len(t.viewers)+len(t.replicas)+len(t.queries) == 0 {
+	if len(t.viewers)+len(t.replicas)+len(t.queries)+len(t.revocations) == 0 {
 		t.node.removeTrack(t)
 	} else if !hadInput && !t.hasInput && t.isSteady() {
 		t.deadline = t.node.now + steadyReviewInterval

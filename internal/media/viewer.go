@@ -13,6 +13,8 @@ const maxHistoryCount = 64
 type ViewerConfig struct {
 	Track       Track
 	Preferences Preferences
+	// ID tells the viewer's notices of takeovers from those of others. It must be random if the viewer follows takeovers.
+	ID uint64
 	// Start, if HasStart is set, is the first position in the first log, and the lowest in the later ones of a Go publisher.
 	// Otherwise the viewer starts at the first group of a log that is younger than itself, and at the newest group of an older one.
 	Start    Position
@@ -43,6 +45,7 @@ type Viewer struct {
 	cursors           []*cursor   // In the order of their announcements, until their last event is taken.
 	history           []*progress // The latest last.
 	announcementCount int
+	noticeCount       uint64
 	unansweredWait    unansweredWait
 	readyTime         timing.Time // Node.getTimelyTime when isReady was last set.
 	isReady           bool        // OnReady has been called, and TakeEvent has not failed since.
@@ -82,6 +85,9 @@ func (v *Viewer) SetAnnouncedAs(publication Publication, shownID uint64) {
 	}
 	if !isContinuation {
 		v.announcementCount++
+		for _, c := range v.cursors {
+			c.handleTakeover(publication)
+		}
 	}
 	c := v.insertCursor(len(v.cursors), v.announcementCount, shownID, Query{Publication: publication})
 	c.dueTime = v.takeDueTime(publication)

@@ -52,7 +52,9 @@ type Writer struct {
 	hasLostObject             bool
 	result                    Result // Without regard to displacement.
 	displacement              displacement
-	isReleased                bool // The node has dropped the log.
+	notices                   []takeoverNotice
+	revokedNoticeIDs          []uint64 // The latest.
+	isReleased                bool     // The node has dropped the log.
 
 	// resumptionTime is when the ended log last got another origin or session, or 0.
 	resumptionTime timing.Time

@@ -1,13 +1,10 @@
 package media
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // startTakeover returns a path whose publisher has written one group before a takeover, and one after it.
@@ -58,24 +55,6 @@ func TestNextLogOfAnotherViewerDoesNotHideATakeover(t *testing.T) {
 	p.advanceTime(RetryInterval)
 	require.Equal(t, 2, p.publisher.logCount)
 	require.Equal(t, ResultMissing, first.GetResult())
-}
-
-// A relay reports a displacement only when its last viewer leaves.
-func TestViewerThatHasNotFollowedATakeoverDoesNotHideIt(t *testing.T) {
-	p := newTestPath(t, ViewerConfig{})
-	p.addEdgeViewer(ViewerConfig{})
-	p.publisher.writeGroups(1, 10)
-	p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
-	p.runUntilIdle()
-	p.publisher.writeGroups(1, 10)
-	p.publisher.End(EndLeft, 0)
-	p.runUntilIdle()
-	require.Equal(t, 2, p.viewer.getReception().objectCount)
-	var violation error
-	if p.publisher.GetResult() == ResultComplete {
-		violation = errors.New("the result of the writer is complete, although a takeover has kept a group from one of its viewers")
-	}
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestNextOriginDoesNotHideATakeover(t *testing.T) {

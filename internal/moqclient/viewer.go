@@ -1,6 +1,7 @@
 package moqclient
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -30,12 +31,13 @@ type Viewer struct {
 	batchTime time.Time
 }
 
-// NewViewer returns a viewer that waits for SetAnnounced. It sets config.OnReady itself.
+// NewViewer returns a viewer that waits for SetAnnounced. It sets config.ID and config.OnReady itself.
 func (p *Publisher) NewViewer(config media.ViewerConfig) *Viewer {
 	e := p.endpoint
 	v := &Viewer{endpoint: e, broadcast: config.Track.Broadcast, batches: make(chan []media.Event, 1)}
 	v.requestedCount.Store(1)
 	task := e.loop.NewTask(v.fillBatch)
+	config.ID = rand.Uint64()
 	config.OnReady = func() {
 		v.mayHaveEvents.Store(true)
 		task.Schedule()

@@ -254,6 +254,11 @@ func (s *Session) handleQuery(query media.Query) {
 			f = s.getFeed(query.Track, query.Publication, 0)
 		}
 	case media.QueryHead:
+		if query.IsRevocation() {
+			s.sendToNode(media.Refusal{Query: query.ID, IsAbsent: true})
+			return
+		}
+		query.Via = media.Publication{} // A tunnel must not pass a notice, because it would not pass the revocation.
 		f = s.getFeed(query.Track, query.Publication, query.Log)
 	case media.QueryLocate:
 		f = s.getFeed(query.Track, cmp.Or(query.Via, query.Publication), 0)

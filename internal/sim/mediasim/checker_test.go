@@ -43,6 +43,7 @@ type observation struct {
 	startTime                timing.Time    // Of the last EventStart.
 	lateSkipTime             timing.Time    // When it last skipped a group after the maximum latency.
 	lastOutcome              media.Event    // The last EventResult.
+	wasAnnouncedAtResult     bool           // Its publisher was the announced one at the last EventResult.
 	wasOvertaken             bool           // Another log has started before its result.
 }
 
@@ -148,6 +149,7 @@ func (v *viewer) checkEvent(event media.Event) {
 		if o.outcome, o.lastOutcome = event, event; v.currentLog == l.ID {
 			v.currentLog = 0
 		}
+		o.wasAnnouncedAtResult = v.announced.ID != 0 && w.findPublication(v.announced).publisher == l.publisher
 		v.checkResult(l, o)
 	}
 }

@@ -20,6 +20,10 @@ func (w *world) checkConfirmations() {
 			o := v.getObservation(l)
 			lacked := o.listLacked(l, l.endTime)
 			isLacked = isLacked || lacked != nil
+			if v.wasDisplacedFrom(l, o, lacked) {
+				w.report.counts["displaced viewers"]++
+				w.checkProperty(l.result != media.ResultComplete, violationFalseConfirmation, "a takeover has kept objects of a confirmed log from a viewer")
+			}
 			// A loss behind a successor is the viewer's own decision.
 			needsAll := v.viewer != nil && v.config.Preferences.MaxLatency == 0 && l.Properties.IsOrdered && !o.wasOvertaken
 			isDropped = isDropped || needsAll && slices.ContainsFunc(lacked, func(written writtenObject) bool { return o.lost.Contains(written.position) })
@@ -31,6 +35,13 @@ func (w *world) checkConfirmations() {
 			w.checkProperty(l.result != media.ResultComplete || !isDropped, violationFalseConfirmation, "a viewer has lost an object of a confirmed log")
 		}
 	}
+}
+
+// wasDisplacedFrom reports whether a Go viewer has stopped before the last object of l, and not only because another log has completed its call.
+func (v *viewer) wasDisplacedFrom(l *writtenLog, o *observation, lacked []writtenObject) bool {
+	hasStopped := o.outcome.Result == media.ResultComplete && o.outcome.Reason == 0 && !o.outcome.PrecedesCompletion && !o.wasAnnouncedAtResult
+	lacksLastObject := lacked != nil && lacked[len(lacked)-1].position == l.objects[len(l.objects)-1].position
+	return v.config.OutlastsAnnouncement && v.world.class.dialect == dialectRecords && hasStopped && lacksLastObject
 }
 
 // Caches are small and viewers are slow, but no process fails. In a chain of relays, each but the last acts as a further event loop.

@@ -44,6 +44,7 @@ type announcement struct {
 func (v *viewer) startViewer() {
 	v.world.traceEvent("%s subscribes with %+v", v.name, v.config.Preferences)
 	v.wakeProcess()
+	v.config.ID = uint64(slices.Index(v.world.viewers, v)) << 32
 	v.config.Track, v.config.OnReady = track, func() {
 		v.isReady = true
 		v.wakeProcess()

@@ -1,0 +1,191 @@
+package media
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// A viewer stops in a live log only at a head that the writer has stated. After a takeover, its query for that head is also
+// a notice, so the writer knows of each such viewer before it stops. The viewer revokes its notice if it reads on after all.
+// Both are a QueryHead whose Via has the notice's ID in place of a publication's. Version 0.4 forwards that unchanged.
+
+const (
+	// A node that has too many notices gives further ones one of sharedNoticeCount IDs, so that their queries merge.
+	// Any revocation then revokes all notices whose IDs have its remainder.
+	sharedNoticeCount   = 16
+	firstSharedNoticeID = 1 << 60
+	firstUniqueNoticeID = 1 << 61
+	// maxNoticeCount limits the unique IDs of a writer, and of the neighbors' queries for one track.
+	maxNoticeCount = 256
+	// maxClientNoticeCount leaves a client's queries for one track below a relay's limit for duplicates.
+	maxClientNoticeCount = 16
+	// revocationLog is the Query.Log of a revocation. No log has that ID, so no cache answers in place of the publisher.
+	revocationLog LogID = MaxNumber
+)
+
+// takeoverNotice is a writer's record of a viewer that stops at head or later.
+type takeoverNotice struct {
+	id          uint64
+	successorID uint64 // Of the publication that the viewer follows instead.
+	head        Position
+}
+
+// revocation is a viewer's query that revokes a notice.
+type revocation struct {
+	waiter
+	question           Query
+	retryTime, endTime timing.Time
+}
+
+// handleReply repeats the revocation after an error, such as overload.
+func (r *revocation) handleReply(outcome reply) {
+	if outcome.refusal.IsAbsent {
+		r.endTime = timing.Never
+	}
+}
+
+func (q Query) hasNoticeID() bool { return q.Kind == QueryHead && q.Via.ID >= firstSharedNoticeID }
+
+// IsRevocation reports whether q revokes the notice of a takeover. Its only reply is a Refusal.
+func (q Query) IsRevocation() bool { return q.hasNoticeID() && q.Log == revocationLog }
+
+func getSharedNoticeID(id uint64) uint64 { return firstSharedNoticeID + id%sharedNoticeCount }
+
+// limitNotices returns the question of w, with a shared ID if the track has too many queries.
+func (t *track) limitNotices(w *waiter, question Query) Query {
+	maxCount := maxNoticeCount
+	if w.session == nil {
+		maxCount = maxClientNoticeCount
+	}
+	if question.hasNoticeID() && len(t.queries) >= maxCount {
+		question.Via.ID = getSharedNoticeID(question.Via.ID)
+	}
+	return question
+}
+
+// makeHeadQuery returns the query of a cursor that is no longer followed.
+func (c *cursor) makeHeadQuery() Query {
+	v, r := c.viewer, c.replica
+	question := Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID}
+	if c.successorID == 0 || c.precedesCompletion || r.header.IsUnverified {
+		return question
+	}
+	if c.noticeID == 0 {
+		v.noticeCount++
+		c.noticeID = firstUniqueNoticeID + (v.config.ID+v.noticeCount)%firstSharedNoticeID
+	}
+	question.Via = Publication{ID: c.noticeID, Origin: c.successorID}
+	return question
+}
+
+// handleTakeover is called when the viewer is announced a publication that does not continue that of the cursor.
+func (c *cursor) handleTakeover(successor Publication) {
+	if c.successorID == 0 && c.state == cursorReading {
+		c.waiter.stopWaiting() // The writer would not learn of the takeover from an outstanding query.
+	}
+	c.successorID = cmp.Or(c.successorID, successor.ID)
+}
+
+// supersedeNotice is called when the viewer no longer stops at the head that its notice has asked for.
+func (p *progress) supersedeNotice() {
+	if p.noticeID != 0 {
+		p.supersededNoticeIDs, p.noticeID = append(p.supersededNoticeIDs, p.noticeID), 0
+	}
+}
+
+// revokeNotices revokes the superseded notices of p at its writer, which is at location.
+// That waits until the consumer has returned to the log, because the end of a successor can finish the viewer first.
+func (v *Viewer) revokeNotices(p *progress, location Publication) {
+	t := v.track
+	for _, id := range p.supersededNoticeIDs {
+		question := Query{Kind: QueryHead, Publication: location, Log: revocationLog, Via: Publication{ID: id, Origin: uint64(p.header.ID)}}
+		added := &revocation{question: question, endTime: t.node.now + Retention}
+		added.onReply, t.revocations = added.handleReply, append(t.revocations, added)
+		t.requestReview()
+	}
+	p.supersededNoticeIDs = nil
+}
+
+// reviewNotices is called when the cursor has learned where its log ends, or its consumer has taken an EventStart.
+func (c *cursor) reviewNotices() {
+	if len(c.supersededNoticeIDs) == 0 || c.state != cursorReading || c.isMuted {
+		return
+	}
+	isStart := func(event Event) bool { return event.Kind == EventStart }
+	stopsAtHead := c.viewer.isFinished && !c.hasFinalEnd() // Another log has completed the track.
+	if !stopsAtHead && !slices.ContainsFunc(c.events, isStart) {
+		c.viewer.revokeNotices(c.progress, c.replica.getLocation())
+	}
+}
+
+// reviewRevocations repeats each until it has a reply or the log has expired, also after its viewer is closed.
+func (t *track) reviewRevocations() {
+	t.revocations = slices.DeleteFunc(t.revocations, func(pending *revocation) bool {
+		if t.node.now >= pending.endTime {
+			pending.stopWaiting()
+			return true
+		}
+		if t.isDue(pending.retryTime) {
+			pending.retryTime = t.node.now + RetryInterval
+			t.awaitReply(&pending.waiter, pending.question)
+		}
+		return false
+	})
+}
+
+// handleNotice is called before the writer's head answers question. w may be nil.
+func (w *Writer) handleNotice(question Query) {
+	if w == nil || !question.hasNoticeID() || w.replica.hasEnded() || slices.Contains(w.revokedNoticeIDs, question.Via.ID) {
+		return
+	}
+	notice := takeoverNotice{question.Via.ID, question.Via.Origin, w.replica.head}
+	w.notices = slices.DeleteFunc(w.notices, w.isForOwnMove)
+	if len(w.notices) >= maxNoticeCount {
+		notice.id = getSharedNoticeID(notice.id)
+	}
+	if !w.isForOwnMove(notice) && !slices.ContainsFunc(w.notices, func(other takeoverNotice) bool { return other.id == notice.id }) {
+		w.notices = append(w.notices, notice)
+	}
+}
+
+// isForOwnMove reports whether the viewer of notice has taken a move of this publisher for a takeover, and so finds the same log again.
+func (w *Writer) isForOwnMove(notice takeoverNotice) bool {
+	return hasPublication(w.source.publications, Publication{ID: notice.successorID})
+}
+
+// handleRevocation applies question to the retained log that it names.
+func (s *Source) handleRevocation(question Query) {
+	for _, w := range s.writers {
+		if w.replica.header.ID == LogID(question.Via.Origin) && w.replica.track.key == question.Track {
+			w.removeNotices(question.Via.ID)
+		}
+	}
+}
+
+// removeNotices removes the notices that match id, unless their viewers return too late for any object.
+func (w *Writer) removeNotices(id uint64) {
+	wasWithheld, wasNotified, evicted := w.isWithheld(), len(w.notices) > 0, w.ListEvictedRanges()
+	if id >= firstUniqueNoticeID && !slices.Contains(w.revokedNoticeIDs, id) { // It can overtake its notice.
+		w.revokedNoticeIDs = append(w.revokedNoticeIDs[max(len(w.revokedNoticeIDs)-maxNoticeCount+1, 0):], id)
+	}
+	first := Position{Group: w.replica.header.FirstGroup}
+	w.notices = slices.DeleteFunc(w.notices, func(notice takeoverNotice) bool {
+		isMatch := notice.id == id || min(notice.id, id) < firstUniqueNoticeID && getSharedNoticeID(notice.id) == getSharedNoticeID(id)
+		return isMatch && !evicted.Overlaps(Range{getLater(notice.head, first), Infinity})
+	})
+	if len(w.notices) == 0 && wasNotified {
+		w.displacement.isDisplaced = false // The Cancel of the same viewers has set it.
+	}
+	if wasWithheld != w.isWithheld() {
+		callIfSet(w.onChange)
+	}
+}
+
+// hasObjectsAfterNotice reports whether a viewer has stopped at a takeover before the last object, and has not returned.
+func (w *Writer) hasObjectsAfterNotice() bool {
+	return slices.ContainsFunc(w.notices, func(notice takeoverNotice) bool {
+		return notice.head.IsBefore(w.replica.head) && !w.isForOwnMove(notice)
+	})
+}

@@ -1,0 +1,178 @@
+package media
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// takeover is a path with a second publisher, and a further viewer that never follows that.
+type takeover struct {
+	*testPath
+	displaced []*testViewer
+	successor Publication
+}
+
+// newTakeover returns a path whose first publisher has written one group, with viewerCount viewers that can be displaced.
+func newTakeover(t *testing.T, viewerCount int) *takeover {
+	p := &takeover{testPath: newTestPath(t, ViewerConfig{})}
+	for range viewerCount {
+		p.displaced = append(p.displaced, p.addEdgeViewer(ViewerConfig{OutlastsAnnouncement: true}))
+	}
+	p.publisher.writeGroups(1, 10)
+	p.successor = p.addPublisher(p.edge, 2).publication
+	return p
+}
+
+func (p *takeover) announceTo(viewers []*testViewer, publication Publication) {
+	for _, v := range viewers {
+		v.SetAnnounced(publication)
+	}
+	p.advanceTime(2 * testStep)
+}
+
+// displaceViewers makes the viewers miss one group.
+func (p *takeover) displaceViewers() {
+	p.announceTo(p.displaced, p.successor)
+	p.publisher.writeGroups(1, 10)
+	require.Equal(p, 2, p.displaced[0].getReception().objectCount)
+}
+
+func (p *takeover) finishLog() Result {
+	p.publisher.End(EndLeft, 0)
+	p.advanceTime(RetryInterval + testStep)
+	return p.publisher.GetResult()
+}
+
+func TestViewerThatHasNotFollowedATakeoverDoesNotHideIt(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaceViewers()
+	require.Equal(t, ResultMissing, p.finishLog())
+}
+
+func TestTakeoverAfterTheLastObjectIsNoError(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.announceTo(p.displaced, p.successor)
+	require.Equal(t, ResultComplete, p.finishLog())
+}
+
+func TestFailedRouteDoesNotHideATakeover(t *testing.T) {
+	p := startTakeover(t)
+	p.peerLink.closeLink(true)
+	p.addViewer(p.origin, p.publisher.publication, ViewerConfig{})
+	p.publisher.End(EndLeft, 0)
+	p.runUntilIdle()
+	require.Equal(t, ResultMissing, p.publisher.GetResult())
+}
+
+func TestQueryFromBeforeATakeoverDoesNotHideIt(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.peerLink.remote.isBlocked = true
+	p.announceTo(p.displaced, Publication{})
+	p.announceTo(p.displaced, p.successor)
+	p.peerLink.remote.isBlocked = false
+	p.runUntilIdle()
+	p.displaceViewers()
+	require.Equal(t, ResultMissing, p.finishLog())
+}
+
+func TestFailbackRevokesATakeoverOnceEachViewerHasReturned(t *testing.T) {
+	p := newTakeover(t, 2*sharedNoticeCount+1)
+	p.displaceViewers()
+	p.announceTo(p.displaced[1:], p.publisher.publication)
+	require.Equal(t, ResultMissing, p.finishLog())
+	p.announceTo(p.displaced[:1], p.publisher.publication)
+	require.Equal(t, 4, p.displaced[0].getReception().objectCount)
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
+func TestFailbackAfterTheRetentionRevokesNoTakeover(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaceViewers()
+	p.publisher.writeGroups(1, 10)
+	p.advanceTime(Retention + 2*steadyReviewInterval)
+	p.announceTo(p.displaced, p.publisher.publication)
+	require.Equal(t, ResultMissing, p.finishLog())
+}
+
+func TestRefusedRevocationIsRepeated(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaceViewers()
+	refusalCount := 0
+	p.displaced[0].link.remote.editMessage = func(message Message) Message {
+		if refusal, isRefusal := message.(Refusal); isRefusal && refusalCount == 0 {
+			refusalCount++
+			return Refusal{Query: refusal.Query, Code: 7}
+		}
+		return message
+	}
+	p.displaced[0].link.editMessage = func(message Message) Message {
+		if query, isQuery := message.(Query); isQuery && query.IsRevocation() && refusalCount == 0 {
+			query.Via.Origin++ // The writer must not get the first one.
+			return query
+		}
+		return message
+	}
+	p.announceTo(p.displaced, p.publisher.publication)
+	require.Equal(t, 1, refusalCount)
+	require.Equal(t, ResultComplete, p.finishLog())
+}
+
+func TestRevocationThatOvertakesItsNoticeHolds(t *testing.T) {
+	p := newTakeover(t, 1)
+	var notice Query
+	p.displaced[0].link.editMessage = func(message Message) Message {
+		if query, isQuery := message.(Query); isQuery && query.hasNoticeID() && !query.IsRevocation() {
+			notice = query
+		}
+		return message
+	}
+	p.displaceViewers()
+	p.announceTo(p.displaced, p.publisher.publication)
+	require.NoError(t, p.displaced[0].link.remote.HandleMessage(notice))
+	p.publisher.writeGroups(2, 10)
+	require.Equal(t, ResultComplete, p.finishLog())
+}
+
+func TestMoveThatAViewerTakesForATakeoverIsNoError(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaced[0].isStalled = true
+	p.publisher.moveTo(p.origin, 3)
+	p.announceTo(p.displaced, p.publisher.publication)
+	p.publisher.writeGroups(1, 10)
+	require.Equal(t, ResultComplete, p.finishLog())
+}
+
+func TestNoticesOfALargeAudienceMergeAndAreRevoked(t *testing.T) {
+	p, queryCount := newTakeover(t, 2*maxNoticeCount), 0
+	p.peerLink.editMessage = func(message Message) Message {
+		if query, isQuery := message.(Query); isQuery && query.hasNoticeID() {
+			queryCount++
+		}
+		return message
+	}
+	p.displaceViewers()
+	require.LessOrEqual(t, queryCount, maxNoticeCount+sharedNoticeCount)
+	require.Equal(t, ResultMissing, p.finishLog())
+	reversed := slices.Clone(p.displaced)
+	slices.Reverse(reversed)
+	for viewers := range slices.Chunk(reversed, maxNoticeCount+sharedNoticeCount) {
+		p.announceTo(viewers, p.publisher.publication)
+	}
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
+func TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter(t *testing.T) {
+	p := newTakeover(t, maxNoticeCount+2*sharedNoticeCount)
+	p.displaceViewers()
+	p.announceTo(p.displaced[:len(p.displaced)-1], p.publisher.publication)
+	var violation error
+	if p.finishLog() == ResultComplete {
+		violation = errors.New("the result of the writer is complete, although a viewer with a shared notice ID has not returned")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
