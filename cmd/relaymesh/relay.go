@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/hugepages"
 	"github.com/relaymesh/relaymesh/internal/logging"
+	"github.com/relaymesh/relaymesh/internal/memoryguard"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
@@ -49,6 +52,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		}}
 	}
 	relay.ConfigureGarbageCollector()
+	hugepages.ReserveHeap(cmp.Or(int64(settings.MaxMemoryMiB)<<20, memoryguard.ReadLimit()))
 	running, err := relay.Start(relay.Options{Settings: settings, Logger: logger})
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ package runner
 import (
 	"runtime"
 	"runtime/debug"
+
+	"github.com/relaymesh/relaymesh/internal/hugepages"
 )
 
 const (
@@ -45,6 +47,6 @@ func (p *plan) configureCollector() (restore func()) {
 func (p *plan) collectBeforePhase() {
 	if !p.hasLargeHeap() {
 		runtime.GC()
-		moveHeapToHugePages()
+		hugepages.MoveHeap()
 	}
 }

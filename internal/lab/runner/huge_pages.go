@@ -4,19 +4,13 @@ package runner
 
 import (
 	"fmt"
-	"os"
 	"runtime"
-	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // The clients touch thousands of sessions in no order, and a TLB miss is expensive, most of all in a virtual
 // machine. A kernel without transparent huge pages refuses the advice in this file. See journal/lab-observers.md.
-
-// maxHeapDistanceBytes separates the mappings of Go's heap, which are adjacent, from all others.
-const maxHeapDistanceBytes = 64 << 30
 
 // mapResidentMemory returns memory outside Go's heap whose use causes no page fault. unix.Munmap releases it.
 func mapResidentMemory(byteCount int) ([]byte, error) {
@@ -35,19 +29,4 @@ func reserveHeap(byteCount int) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE)
 	runtime.GC()
-}
-
-// moveHeapToHugePages applies to the part of Go's heap that is mapped now. The runtime has no such setting.
-func moveHeapToHugePages() {
-	mappings, _ := os.ReadFile("/proc/self/maps")
-	heapAddress := uintptr(unsafe.Pointer(unsafe.SliceData(mappings)))
-	for line := range strings.Lines(string(mappings)) {
-		var start, end uintptr
-		var permissions string
-		_, _ = fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions)
-		if permissions == "rw-p" && uint64(max(start, heapAddress)-min(start, heapAddress)) < maxHeapDistanceBytes {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
-		}
-	}
 }

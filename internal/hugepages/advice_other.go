@@ -1,0 +1,6 @@
+//go:build !linux
+
+package hugepages
+
+// MoveHeap does nothing on this system.
+func MoveHeap() {}
