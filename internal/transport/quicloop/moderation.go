@@ -42,14 +42,23 @@ func (m *moderation) finishIteration(now time.Duration) (deadline time.Duration)
 	return quic.Never
 }
 
-// moderateInput ends an iteration, and returns the deadline for the next.
-func (s *socket) moderateInput(now time.Duration) (deadline time.Duration) {
+// moderateInput ends an iteration, and returns the deadline for the next. isBatching mutes the socket whatever its input.
+func (s *socket) moderateInput(now time.Duration, isBatching bool) (deadline time.Duration) {
 	if !s.canMute {
 		return quic.Never
 	}
-	wasMuted := s.moderation.isMuted
-	if deadline = s.moderation.finishIteration(now); s.moderation.isMuted != wasMuted {
-		s.SetMuted(!wasMuted)
+	wasMuted := s.isBatching || s.moderation.isMuted
+	if deadline = quic.Never; isBatching {
+		s.moderation = moderation{startTime: now}
+	} else if s.endpoint.servesClients() {
+		deadline = s.moderation.finishIteration(now)
+	}
+	if isBatching != s.isBatching {
+		s.isBatching = isBatching
+		s.SetTimestamping(isBatching)
+	}
+	if isMuted := isBatching || s.moderation.isMuted; isMuted != wasMuted {
+		s.SetMuted(isMuted)
 	}
 	return deadline
 }

@@ -22,7 +22,7 @@ type messageHeader struct {
 // messageFields are what a messageHeader points to.
 type messageFields struct {
 	vector  unix.Iovec
-	control [72]byte // A local address, and a segment size or a timestamp.
+	control [96]byte // A local address, a segment size and a timestamp.
 	address SocketAddress
 }
 

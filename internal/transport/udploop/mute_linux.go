@@ -22,7 +22,10 @@ func (s *systemSocket) EnableMuting() bool {
 	_ = s.polledFile.Close() // descriptor keeps the socket open.
 	file := os.NewFile(uintptr(poller), "epoll")
 	s.rawFile, _ = file.SyscallConn() // It fails only for a nil file.
-	s.polledFile, s.pollerDescriptor, s.descriptor, s.sendDescriptor = file, uintptr(poller), uintptr(descriptor), uintptr(descriptor)
+	if s.routine == nil {
+		s.sendDescriptor = uintptr(descriptor)
+	}
+	s.polledFile, s.pollerDescriptor, s.descriptor = file, uintptr(poller), uintptr(descriptor)
 	return true
 }
 

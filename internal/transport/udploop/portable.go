@@ -72,6 +72,7 @@ func (s *portableSocket) Receive() (messages []Message, hasMore bool) {
 
 func (*portableSocket) SeparateRoutineInput(uint32) bool { return false }
 func (*portableSocket) EnableMuting() bool               { return false }
+func (*portableSocket) SetTimestamping(bool)             {}
 func (*portableSocket) SetMuted(bool)                    {}
 
 func (s *portableSocket) Send(messages []Message) {

@@ -11,16 +11,12 @@ const (
 	routineBatchSize = 32
 	// routineSlotBytes holds one datagram. Without receive offload, the kernel splits what it has joined.
 	routineSlotBytes = 1280
-	// maxClockStep is the change of the wall clock from which the kernel's timestamps are not used.
-	maxClockStep = time.Millisecond
 )
 
 // routineQueue is a second socket on a port. It is in no poller, so what the kernel selects it for wakes no thread.
 type routineQueue struct {
 	descriptor int
-	call       messageCall
-	// emptiedAt precedes the arrival of all datagrams in the queue.
-	emptiedAt time.Time
+	receiveQueue
 }
 
 // SeparateRoutineInput implements Socket.
@@ -45,7 +41,7 @@ func (s *systemSocket) SeparateRoutineInput(lengthUnit uint32) bool {
 		_ = unix.Close(descriptor)
 		return false
 	}
-	s.routine = &routineQueue{descriptor: descriptor, call: newReceiveCall(routineBatchSize, routineSlotBytes), emptiedAt: time.Now()}
+	s.routine = &routineQueue{descriptor, receiveQueue{newReceiveCall(routineBatchSize, routineSlotBytes), time.Now()}}
 	s.sendDescriptor = uintptr(descriptor) // Go's poller gets an event for each datagram that has left one of its sockets.
 	return true
 }
@@ -63,26 +59,4 @@ func attachRoutineFilter(descriptor int, lengthUnit uint32) error {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 	}
 	return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
-}
-
-// appendMessages sets the Wait of each message, unless the wall clock may have been set since its timestamp.
-func (q *routineQueue) appendMessages(messages []Message) (extended []Message, hasMore bool) {
-	messageCount, _ := q.call.invokeCall(unix.SYS_RECVMMSG, uintptr(q.descriptor), routineBatchSize)
-	if messageCount == 0 {
-		return messages, false
-	}
-	now := time.Now()
-	maxWait := now.Sub(q.emptiedAt)
-	if (now.Round(0).Sub(q.emptiedAt) - maxWait).Abs() > maxClockStep {
-		maxWait = 0
-	}
-	for index := range messageCount {
-		message, arrivalTime := q.call.takeMessage(index)
-		message.Wait = max(min(now.Sub(arrivalTime), maxWait), 0)
-		messages = append(messages, message)
-	}
-	if hasMore = messageCount == routineBatchSize; !hasMore {
-		q.emptiedAt = now
-	}
-	return messages, hasMore
 }

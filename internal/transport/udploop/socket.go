@@ -31,7 +31,7 @@ type Message struct {
 	Path
 	Data         []byte
 	SegmentBytes int
-	// Wait is how long a routine datagram has waited for Receive, or less.
+	// Wait is how long the message has waited for Receive, or less. It is 0 unless that is routine, or SetTimestamping has enabled it.
 	Wait time.Duration
 }
 
@@ -48,10 +48,12 @@ type Socket interface {
 	// SeparateRoutineInput must precede Run. If it returns true, a datagram whose first two bits are 0 and whose length is a multiple
 	// of lengthUnit causes no call of iterate. Receive returns it in the next iteration, before the others.
 	SeparateRoutineInput(lengthUnit uint32) bool
-	// EnableMuting must precede Run, and excludes SeparateRoutineInput. It reports whether SetMuted may be called.
+	// EnableMuting must precede Run, and follow any SeparateRoutineInput. It reports whether SetMuted may be called.
 	EnableMuting() bool
 	// SetMuted sets whether datagrams arrive without a call of iterate. Those that are waiting cause one when that ends.
 	SetMuted(isMuted bool)
+	// SetTimestamping sets whether all messages have a Wait. It must not be called during Receive.
+	SetTimestamping(isEnabled bool)
 	// Send treats every error as the loss of the affected datagrams.
 	Send(messages []Message)
 	// Interrupt never blocks.

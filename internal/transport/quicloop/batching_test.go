@@ -1,0 +1,143 @@
+package quicloop
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// batchingFixture sends the times of its writes to a loop on a shared host.
+type batchingFixture struct {
+	t                 *testing.T
+	startTime         time.Time
+	socket            *hostSocket // The receiver's.
+	sender            *Conn
+	output            transport.SendStream
+	isBatchingAllowed atomic.Bool
+
+	mutex    sync.Mutex
+	maxDelay time.Duration
+}
+
+func runBatchingTest(t *testing.T, runTest func(*batchingFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f, accepted := &batchingFixture{t: t, startTime: time.Now()}, make(chan *Conn, 1)
+		addEndpoint := func(socket *hostSocket) *Endpoint {
+			e, err := NewLoop().addEndpointOn(socket, createOptions(t, func(c *Conn) { accepted <- c }))
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, e.Close("the test has ended")) })
+			return e
+		}
+		f.socket, _ = newHostSockets()
+		loop := addEndpoint(f.socket).loop
+		go loop.RunLoop(func() time.Time {
+			if f.isBatchingAllowed.Load() {
+				loop.AllowBatching(100 * time.Millisecond)
+			}
+			return time.Time{}
+		})
+		var err error
+		f.sender, err = addEndpoint(f.socket.remote).Dial(t.Context(), f.socket.address)
+		require.NoError(t, err)
+		f.output, err = f.sender.OpenSendStream(t.Context())
+		require.NoError(t, err)
+		f.output.SetPriority(transport.PriorityAnnounce)
+		f.writeTime()
+		receiver := <-accepted
+		stream, err := receiver.AcceptReceiveStream(t.Context())
+		require.NoError(t, err)
+		var input atomic.Value
+		f.mutex.Lock()
+		input.Store(receiver.PollStream(stream, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.readTimes(input.Load().(transport.PolledStream))
+		}))
+		f.mutex.Unlock()
+		runTest(f)
+	})
+}
+
+func (f *batchingFixture) writeTime() {
+	_, err := f.output.Write(binary.BigEndian.AppendUint64(nil, uint64(time.Since(f.startTime))))
+	require.NoError(f.t, err)
+}
+
+func (f *batchingFixture) readTimes(input transport.PolledStream) {
+	for data, _ := input.Peek(); len(data) >= 8; data, _ = input.Peek() {
+		f.maxDelay = max(f.maxDelay, time.Since(f.startTime)-time.Duration(binary.BigEndian.Uint64(data)))
+		input.Discard(8)
+	}
+}
+
+// measureSecond writes once per period for two seconds, and returns the receiver's figures for the last.
+func (f *batchingFixture) measureSecond(schedulingDelay, period time.Duration) (wakeUpCount int, maxDelay time.Duration) {
+	for range 2 {
+		f.socket.runLocked(func() { f.socket.schedulingDelay, f.socket.wakeUpCount = schedulingDelay, 0 })
+		f.mutex.Lock()
+		f.maxDelay = 0
+		f.mutex.Unlock()
+		for range time.Second / period {
+			f.writeTime()
+			time.Sleep(period)
+		}
+	}
+	f.socket.runLocked(func() { wakeUpCount = f.socket.wakeUpCount })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return wakeUpCount, f.maxDelay
+}
+
+const sharedHostDelay = 2 * time.Millisecond
+
+func TestLoopBatchesWakeUpsOnlyWhileAllowedAndWaitingForACore(t *testing.T) {
+	const period = 3 * time.Millisecond
+	runBatchingTest(t, func(f *batchingFixture) {
+		_, maxDelay := f.measureSecond(sharedHostDelay, period)
+		require.LessOrEqual(t, maxDelay, pathDelay+sharedHostDelay, "batching is not allowed")
+
+		f.isBatchingAllowed.Store(true)
+		wakeUpCount, maxDelay := f.measureSecond(sharedHostDelay, period)
+		require.LessOrEqual(t, wakeUpCount, int(time.Second/maxBatchInterval)+1)
+		require.LessOrEqual(t, maxDelay, pathDelay+maxBatchInterval+sharedHostDelay)
+
+		_, maxDelay = f.measureSecond(0, period)
+		require.Equal(t, pathDelay, maxDelay, "the host has an idle core")
+
+		f.measureSecond(sharedHostDelay, period)
+		f.isBatchingAllowed.Store(false)
+		_, maxDelay = f.measureSecond(sharedHostDelay, period)
+		require.LessOrEqual(t, maxDelay, pathDelay+sharedHostDelay, "the permission has expired")
+	})
+}
+
+func TestLoopWaitsForNoMoreThanAFullBatch(t *testing.T) {
+	const period = 100 * time.Microsecond
+	runBatchingTest(t, func(f *batchingFixture) {
+		f.isBatchingAllowed.Store(true)
+		_, maxDelay := f.measureSecond(sharedHostDelay, period)
+		require.LessOrEqual(t, maxDelay, pathDelay+fullBatchCount*period+sharedHostDelay)
+	})
+}
+
+func TestBatchingCausesNoRetransmissionAndNoLongerRoundTrip(t *testing.T) {
+	for _, period := range []time.Duration{3 * time.Millisecond, 23 * time.Millisecond, 41 * time.Millisecond} {
+		runBatchingTest(t, func(f *batchingFixture) {
+			f.isBatchingAllowed.Store(true)
+			f.output.SetPriority(transport.PriorityMedia) // Its packets have no copies, and are acknowledged promptly.
+			f.measureSecond(sharedHostDelay, period)
+			previous := f.sender.GetStatistics()
+			f.measureSecond(sharedHostDelay, period)
+			actual := f.sender.GetStatistics()
+			require.EqualValues(t, 2*(time.Second/period), actual.PacketsSent-previous.PacketsSent)
+			require.Less(t, actual.SmoothedRoundTrip, 2*pathDelay+sharedHostDelay)
+		})
+	}
+}
