@@ -129,3 +129,26 @@ func TestOverdueEndsOfAPausePrecedeExpiredLeases(t *testing.T) {
 	require.Len(t, messages, 2)
 	require.Equal(t, "ended", string(messages[0].Suffix))
 }
+
+// Its peak is still low when an overload begins, and no other relay pauses for these ends.
+func TestOverloadedRelayEndsASilentPublisherEarly(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge := m.Relays[0], m.Relays[1]
+		origin.Publish("live")
+		silent := origin.AddPublisher()
+		silent.IsSilent = true
+		silent.Publish("silent")
+		silent.Session.HandlePingAnswer(m.Now)
+		runLateTicks(m, 20*time.Millisecond, timing.Lease-timing.MaxExpiryLead-2*timing.Tick)
+		if isOverloaded {
+			runLateTicks(m, 230*time.Millisecond, timing.Tick)
+		} else {
+			runLateTicks(m, 20*time.Millisecond, timing.Tick)
+		}
+		require.NotNil(t, edge.FindAnnounced("silent"))
+		runLateTicks(m, 20*time.Millisecond, 2*timing.Tick)
+		require.Equal(t, isOverloaded, edge.FindAnnounced("silent") == nil)
+		require.NotNil(t, edge.FindAnnounced("live"))
+	}
+}

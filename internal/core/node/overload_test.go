@@ -113,7 +113,7 @@ func TestPausedRelayWithALargeTableEndsOnlyWhatIsNotRenewed(t *testing.T) {
 	require.EqualValues(t, 1, paused.Announcer.GetStatistics().FaultEndCount)
 }
 
-func TestLateRelayPausesAnnounceInput(t *testing.T) {
+func TestOverloadAlonePausesNoAnnounceInput(t *testing.T) {
 	backlog := bytes.Repeat(v1.AppendAnnounce(nil, false, []byte("never/announced"), nil), 20_000)
 	m := nodetest.NewMesh(t, 2)
 	r, input := m.Relays[0], m.AddLink(0, 1, true)
@@ -126,5 +126,6 @@ func TestLateRelayPausesAnnounceInput(t *testing.T) {
 	for range 100 {
 		r.Run()
 	}
-	require.NotEmpty(t, input.PeekAnnounce())
+	require.True(t, r.IsOverloaded())
+	require.Empty(t, input.PeekAnnounce())
 }

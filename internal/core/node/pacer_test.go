@@ -28,8 +28,12 @@ func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
 		"no deadline": {func(_, other, _ *nodetest.Relay) { other.Publish("live") }, false},
 		"old stamp": {func(_, other, edge *nodetest.Relay) {
 			other.Publish("live")
-			other.GetEndpoint(edge).IsCut = true
+			other.GetEndpoint(edge).Delay = 2500 * time.Millisecond
 		}, true},
+		"lost origin with few names": {func(_, other, edge *nodetest.Relay) {
+			other.Publish("live")
+			other.GetEndpoint(edge).IsCut = true
+		}, false},
 		"draining origin": {func(_, other, _ *nodetest.Relay) {
 			other.Publish(nodetest.GenerateNames(0, 2000)...)
 			other.Table.HandOverRoutes()
@@ -39,7 +43,7 @@ func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
 			silent := other.AddPublisher()
 			silent.Publish("silent")
 			silent.IsSilent = true
-		}, true},
+		}, false},
 		"queued end": {func(origin, _, edge *nodetest.Relay) {
 			watcher := edge.AddWatcher("ended")
 			origin.Publish("ended")
@@ -79,8 +83,8 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 		if m.AdvanceTime(nodetest.Step); standby.GetLeaseExpiry() <= m.Now+horizon {
 			nearCount++
 		}
-		hasExpiry, _ := edge.Table.FindExpiries(m.Now + horizon)
-		require.False(t, hasExpiry)
+		hasLateStamp, _ := edge.Table.FindExpiries(m.Now + horizon)
+		require.False(t, hasLateStamp)
 	}
 	require.Positive(t, nearCount)
 }
@@ -100,21 +104,15 @@ func TestRelayThatHasBeenLateSlowsBulkWorkBeforeAPartitionExpires(t *testing.T) 
 	}
 }
 
-func TestStormOfEndsDefersStartsOnceAndOnlyOnASharedHost(t *testing.T) {
-	for lateness, isDeferred := range map[time.Duration]bool{0: false, 20 * time.Millisecond: true} {
-		m := nodetest.NewPath(t, 2, false)
-		origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 200)
-		origin.Publish(names...)
-		runLateTicks(m, lateness, time.Second)
-		origin.Unpublish(names[:100]...)
-		require.Equal(t, 100, edge.CountAnnounced())
-		origin.Publish("first")
-		require.Equal(t, isDeferred, edge.FindAnnounced("first") == nil, "lateness %v", lateness)
-		m.AdvanceTime(timing.Tick)
-		origin.Unpublish(names[100:]...)
-		origin.Publish("second")
-		require.Equal(t, 2, edge.CountAnnounced(), "lateness %v", lateness)
-	}
+func TestStormOfEndsDefersNoStartOnASharedHost(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 200)
+	origin.Publish(names...)
+	runLateTicks(m, 20*time.Millisecond, time.Second)
+	origin.Unpublish(names...)
+	origin.Publish("started")
+	require.Equal(t, 1, edge.CountAnnounced())
+	require.NotNil(t, edge.FindAnnounced("started"))
 }
 
 func TestRepeatedStallsAloneDeferNoStart(t *testing.T) {
