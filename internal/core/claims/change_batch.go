@@ -1,10 +1,12 @@
 package claims
 
+import "slices"
+
 // changeBatch collects the changed names that have several publications. The Listener
 // visits all of a name's publications at each call, so a call for each would take quadratic time.
 type changeBatch struct {
 	isBatchingChanges bool
-	// changed has the Index of each publication of those names, in order. Those that are yet to be reported have flagChanged.
+	// changed has the Index of each changed publication of those names, in order. It has flagChanged until its name is reported.
 	changed []uint32
 	// routedIndexes have gained a route while they were not announced, and reroutedIndexes need Listener.HandleRouteChange.
 	routedIndexes, reroutedIndexes []uint32
@@ -18,24 +20,38 @@ func (t *Table) reportChange(p *Publication) {
 	case !t.isBatchingChanges:
 		updateExemption(p)
 		t.listener.HandleChange(p)
-	case !p.hasFlag(flagChanged):
-		for sibling := range p.IterateSiblings() {
-			sibling.setFlag(flagChanged, true)
-			t.changed = append(t.changed, sibling.Index)
-		}
+	default:
+		t.addChanged(p)
+	}
+}
+
+func (t *Table) addChanged(p *Publication) {
+	if !p.hasFlag(flagChanged) {
+		p.setFlag(flagChanged, true)
+		t.changed = append(t.changed, p.Index)
 	}
 }
 
 func (t *Table) reportBatchedChanges() {
-	changed := t.changed
-	t.isBatchingChanges, t.changed = false, nil
-	for _, index := range changed {
-		if p := t.GetPublication(index); p != nil && p.hasFlag(flagChanged) {
-			for sibling := range p.IterateSiblings() {
-				sibling.setFlag(flagChanged, false)
+	for t.isBatchingChanges = false; len(t.changed) > 0; { // The Listener can free a changed publication.
+		changed := t.changed
+		t.changed = nil
+		for indexes := range slices.Chunk(changed, maxPrefetchedNames) {
+			t.prefetchSiblings(indexes)
+			for _, index := range indexes {
+				t.reportChangedName(t.GetPublication(index))
 			}
-			t.reportChange(p)
 		}
+	}
+}
+
+// reportChangedName accepts nil.
+func (t *Table) reportChangedName(p *Publication) {
+	if p != nil && p.hasFlag(flagChanged) {
+		for sibling := range p.IterateSiblings() {
+			sibling.setFlag(flagChanged, false)
+		}
+		t.reportChange(p)
 	}
 }
 

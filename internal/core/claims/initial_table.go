@@ -57,7 +57,7 @@ func (r *TableTransfer) checkTarget(target *transferTarget) (isComplete bool) {
 		return true
 	case set.GetVersion() < target.version: // No peer sends the set of a process that has exited once its lease is over.
 		return r.table.clock.GetWaitDuration(max(set.GetRenewedAt(), r.startedAt)) >= timing.Lease
-	case r.hasStopped(set):
+	case r.hasStopped(set), set.Owner.(*origin).announcesAllMembers(set):
 		return true
 	case target.awaitedIDs == nil:
 		target.awaitedIDs = make([]uint64, 0, set.CountStamped())
@@ -72,6 +72,17 @@ func (r *TableTransfer) checkTarget(target *transferTarget) (isComplete bool) {
 		target.awaitedIDs, r.progressAt = target.awaitedIDs[:index], r.table.clock.Now
 	}
 	return true
+}
+
+// announcesAllMembers compares counts, which spares the visit of each member unless the set has a standby.
+func (o *origin) announcesAllMembers(set *lease.Set) bool {
+	announcedCount := 0
+	for index := range o.cohorts {
+		if c := &o.cohorts[index]; c.hasSet(set) {
+			announcedCount += int(c.announcedCount)
+		}
+	}
+	return announcedCount == set.CountStamped()
 }
 
 // isUnreachable reports whether no peer offers a path from the origin of set. One without transit binds it all the same.

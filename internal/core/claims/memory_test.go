@@ -28,3 +28,20 @@ func TestTableReturnsItsMemoryAfterALargePublisherHasLeft(t *testing.T) {
 	require.Less(t, measureHeapBytes()-initialBytes, peakBytes/10)
 	require.Equal(t, 1, m.Relays[1].Table.GetStatistics().RecordCount)
 }
+
+func measureAllocatedBytes(action func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	action()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestCheckOfACompleteTableListsNoMembers(t *testing.T) {
+	const nameCount = 50_000
+	m := nodetest.NewPath(t, 2, false)
+	m.Relays[0].Publish(nodetest.GenerateNames(0, nameCount)...)
+	m.AdvanceTime(2 * timing.Lease)
+	require.Equal(t, nameCount, m.Relays[1].CountAnnounced())
+	require.Less(t, measureAllocatedBytes(func() { require.True(t, m.Relays[1].Table.BeginTransfer().CheckCompletion()) }), nameCount)
+}

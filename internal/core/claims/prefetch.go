@@ -28,6 +28,36 @@ func (t *Table) prefetchPublications(batch []*Publication) {
 	t.prefetchSum += sum
 }
 
+const maxPrefetchedNames = 32
+
+// prefetchSiblings loads the publications with indexes, the next sibling of each, and the evidence of both.
+func (t *Table) prefetchSiblings(indexes []uint32) {
+	batch, sum := make([]*Publication, 0, 2*maxPrefetchedNames), 0
+	for _, index := range indexes {
+		if p := t.GetPublication(index); p != nil {
+			batch, sum = append(batch, p), sum+int(p.position)
+		}
+	}
+	for _, p := range batch {
+		if sibling := t.getByHandle(p.getDetail().sibling); sibling != nil {
+			batch = append(batch, sibling)
+		}
+	}
+	t.prefetchPublications(batch)
+	for _, p := range batch {
+		sum += len(p.getCohort().listings)
+	}
+	for _, p := range batch {
+		for _, l := range p.getCohort().listings {
+			sum += l.set.CountStamped()
+		}
+	}
+	for _, p := range batch {
+		sum += int(p.getCohort().getHeardAt(chain.MaxHops))
+	}
+	t.prefetchSum += sum
+}
+
 // prefetchBatch loads the index slots of the batched claims, the publications that have their names, and their origins.
 func (t *Table) prefetchBatch() {
 	b := &t.batch

@@ -104,7 +104,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 	p.position = o.log.AppendEntry(names.Entry{ID: id, Handle: p.getHandle()})
 	o.markChanged()
 	if o.cohorts[0].memberCount++; first == nil {
-		t.index.AddHandle(hash, p.getHandle())
+		t.addToIndex(hash, p)
 	} else {
 		p.joinSiblings(first)
 		p.reportRank()
@@ -119,6 +119,16 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 	}
 	t.listener.HandleNewPublication(p)
 	return p
+}
+
+// addToIndex sizes a full index for the members of all live sets, which precede their names.
+func (t *Table) addToIndex(hash uint32, p *Publication) {
+	if t.index.IsFull() {
+		memberCount := 0
+		t.forEachOrigin(func(o *origin) { memberCount += o.countStamped() })
+		t.index.ReserveHandles(min(memberCount, t.config.MaxBroadcasts))
+	}
+	t.index.AddHandle(hash, p.getHandle())
 }
 
 func (p *Publication) joinSiblings(first *Publication) {
@@ -147,6 +157,9 @@ func (p *Publication) leaveSiblings() (previous *Publication) {
 	}
 	for sibling := range p.IterateSiblings() {
 		previous = sibling
+	}
+	if p.hasFlag(flagChanged) {
+		t.addChanged(previous)
 	}
 	t.index.ReplaceHandle(hash, t.findHashedName(name, hash).getHandle(), previous.getHandle())
 	if previous.editDetail().sibling = p.getDetail().sibling; previous.getDetail().sibling == previous.getHandle() {

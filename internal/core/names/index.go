@@ -47,11 +47,26 @@ func (x *Index) IterateHandles(hash uint32) iter.Seq[uint32] {
 	}
 }
 
+// IsFull reports whether AddHandle would have to move all handles.
+func (x *Index) IsFull() bool { return x.handleCount >= getCapacity(len(x.slots)) }
+
+func getCapacity(slotCount int) int { return slotCount / 4 * 3 }
+
+// ReserveHandles makes room for a total of handleCount.
+func (x *Index) ReserveHandles(handleCount int) {
+	slotCount := len(x.slots)
+	for getCapacity(slotCount) < handleCount {
+		slotCount *= 2
+	}
+	if slotCount > len(x.slots) {
+		x.resizeSlots(slotCount)
+	}
+}
+
 // AddHandle adds a handle other than 0.
 func (x *Index) AddHandle(hash, handle uint32) {
-	if x.handleCount++; x.handleCount*4 > len(x.slots)*3 {
-		x.resizeSlots(2 * len(x.slots))
-	}
+	x.handleCount++
+	x.ReserveHandles(x.handleCount)
 	x.insertSlot(slot{hash, handle})
 }
 

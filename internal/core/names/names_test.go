@@ -104,3 +104,13 @@ func TestArenaKeepsNamesAndTagsThroughACompaction(t *testing.T) {
 	require.False(t, arena.NeedsCompaction())
 	require.Equal(t, formatName(101), releasedName)
 }
+
+func TestReservedIndexDoesNotGrow(t *testing.T) {
+	const handleCount = 10_000
+	index := names.NewIndex()
+	index.ReserveHandles(handleCount)
+	for handle := range uint32(handleCount) {
+		require.False(t, index.IsFull())
+		index.AddHandle(handle*2654435761, handle+1)
+	}
+}
