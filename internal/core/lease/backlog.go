@@ -12,6 +12,8 @@ import (
 type backlog struct {
 	versions []queuedVersion
 	changes  []Member // Those of all versions, in order.
+	// peakChangeCount is the maximum length of changes since the last tick.
+	peakChangeCount int
 	prefetcher
 }
 
@@ -21,12 +23,14 @@ type queuedVersion struct {
 	changeCount, endCount int32
 }
 
-// maxKeptChangeCount bounds the memory of an empty backlog.
+// maxKeptChangeCount bounds the memory of an idle backlog.
 const maxKeptChangeCount = 8 << 10
 
 // queueVersion takes the changes of the next version from r and returns them, unless they are malformed.
 func (b *backlog) queueVersion(s *Set, r *field.Reader) []Member {
-	b.changes = slices.Grow(b.changes, len(r.Rest)) // A change has at least one byte.
+	if len(r.Rest) > cap(b.changes)-len(b.changes) { // A change has at least one byte.
+		b.changes = slices.Grow(b.changes, max(len(r.Rest), len(b.changes)))
+	}
 	changes := readChanges(r, b.changes[len(b.changes):])
 	if r.Err != nil {
 		return nil
@@ -70,7 +74,14 @@ func (b *backlog) ApplyVersions() {
 	for _, version := range b.versions {
 		version.set.maxHeardAt = timing.Infinity
 	}
-	if b.versions, b.changes = b.versions[:0], b.changes[:0]; cap(b.changes) > maxKeptChangeCount {
+	b.peakChangeCount = max(b.peakChangeCount, len(b.changes))
+	b.versions, b.changes = b.versions[:0], b.changes[:0]
+}
+
+// trimBacklog runs at each tick. It keeps large arrays while the rounds of a table or a storm use them.
+func (b *backlog) trimBacklog() {
+	if len(b.versions) == 0 && cap(b.changes) > max(maxKeptChangeCount, 8*b.peakChangeCount) {
 		b.versions, b.changes = nil, nil
 	}
+	b.peakChangeCount = 0
 }

@@ -20,30 +20,40 @@ type Member struct {
 // memberList is sorted by ID. An origin mints ascending IDs, so a start is an append and
 // touches one cache line, where a map touches several. An end leaves a hole in state Left.
 type memberList struct {
-	members []Member
+	members   []Member
+	holeCount int32
+	// These follow the last member that FindMember has found, and the last that has changed. Claims and snapshots tend to arrive in order.
+	findCursor, changeCursor int32
+	hasUnsorted              bool
 	// unsorted has the positions of the last members, which have arrived out of order, until removeHoles merges them.
 	// To insert each in place would take quadratic time.
-	unsorted  map[uint64]int
-	holeCount int
-	// These follow the last member that FindMember has found, and the last that has changed. Claims and snapshots tend to arrive in order.
-	findCursor, changeCursor int
+	unsorted map[uint64]int
 }
 
-func (l *memberList) findPosition(id uint64, cursor *int) (position int, isFound bool) {
-	if *cursor < len(l.members) && l.members[*cursor].ID == id {
-		position, isFound = *cursor, true
-	} else if previous := uint(*cursor - 1); previous < uint(len(l.members)) && l.members[previous].ID == id {
-		return int(previous), true
-	} else if position, isFound = l.unsorted[id]; isFound {
-		return position, true
-	} else if count := len(l.members) - len(l.unsorted); count == 0 || l.members[count-1].ID < id {
-		return count, false
-	} else {
-		position = searchMembers(l.members[:count], id)
-		isFound = l.members[position].ID == id
+// findPosition compares the last member first. That decides a start and its claim, without the cache miss of the cursor's member.
+func (l *memberList) findPosition(id uint64, cursor *int32) (position int, isFound bool) {
+	count := len(l.members)
+	if l.hasUnsorted {
+		if position, isFound = l.unsorted[id]; isFound {
+			return position, true
+		}
+		count -= len(l.unsorted)
 	}
-	*cursor = position + 1
-	return position, isFound
+	switch position = int(*cursor); {
+	case count == 0 || l.members[count-1].ID < id:
+		return count, false
+	case l.members[count-1].ID == id:
+		return count - 1, true
+	case position < count && l.members[position].ID == id:
+	case position > 0 && position <= count && l.members[position-1].ID == id:
+		position--
+	case id < l.members[0].ID: // A mark, which few sets have.
+		return 0, false
+	default:
+		position = searchMembers(l.members[:count], id)
+	}
+	*cursor = int32(position) + 1
+	return position, l.members[position].ID == id
 }
 
 // searchMembers returns the first position whose ID is at least id, which must exist.
@@ -63,16 +73,16 @@ func getSearchStep(members []Member, count int, id uint64) int {
 
 // reserveMembers precedes a version that adds up to count members. It reuses the holes if that spares a larger array.
 func (l *memberList) reserveMembers(count int) {
-	if len(l.members)+count > cap(l.members) && l.holeCount >= len(l.members)/16 && l.holeCount > 0 {
+	if len(l.members)+count > cap(l.members) && int(l.holeCount) >= len(l.members)/16 && l.holeCount > 0 {
 		l.members, l.holeCount = slices.DeleteFunc(l.members, isHole), 0
-		l.findCursor = len(l.members)
+		l.findCursor = int32(len(l.members))
 	}
 	l.members = names.ReserveSpace(l.members, count)
 }
 
 // PrefetchNextMember loads the member that FindMember compares first.
 func (l *memberList) PrefetchNextMember() (id uint64) {
-	if l.findCursor < len(l.members) {
+	if int(l.findCursor) < len(l.members) {
 		id = l.members[l.findCursor].ID
 	}
 	return id
@@ -112,8 +122,8 @@ func (l *memberList) insertHole(id uint64) *Member {
 			return nil
 		}
 		if position < len(l.members) {
-			if position = len(l.members); l.unsorted == nil {
-				l.unsorted = map[uint64]int{}
+			if position = len(l.members); !l.hasUnsorted {
+				l.unsorted, l.hasUnsorted = map[uint64]int{}, true
 			}
 			l.unsorted[id] = position
 		}
@@ -131,17 +141,17 @@ func (l *memberList) mergeUnsorted() {
 		copy(l.members[start+precedingCount+1:], l.members[start:end])
 		l.members[start+precedingCount], end = member, start
 	}
-	l.unsorted = nil
+	l.unsorted, l.hasUnsorted = nil, false
 }
 
 func compareIDs(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
 
 // removeHoles follows the changes of each version.
 func (l *memberList) removeHoles() {
-	if l.unsorted != nil {
+	if l.hasUnsorted {
 		l.mergeUnsorted()
 	}
-	if l.holeCount > len(l.members)/2 {
+	if int(l.holeCount) > len(l.members)/2 {
 		l.members, l.holeCount = names.ReserveSpace(slices.Clip(slices.DeleteFunc(l.members, isHole)), 1), 0
 	}
 }

@@ -41,12 +41,7 @@ func (p *Peer) prefetchSets(items []byte) (remainingBytes int) {
 	}
 	for _, s := range sets {
 		if s != nil {
-			sum += s.version + uint64(len(s.log.items)+len(s.members)+s.stampedCount)
-		}
-	}
-	for _, s := range sets {
-		if s != nil && cap(s.log.items) > len(s.log.items) && cap(s.log.offsets) > 0 {
-			sum += uint64(s.newestAt) + uint64(s.log.items[:cap(s.log.items)][len(s.log.items)]) + uint64(s.log.offsets[:1][0])
+			sum += s.version + uint64(len(s.members))
 		}
 	}
 	t.prefetchSum += sum
