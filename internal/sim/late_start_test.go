@@ -59,8 +59,24 @@ func TestStartAfterTwoSilentFailuresIsTimely(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "late-starts/two-faults", 500))
 }
 
+// About one seed in 300 fails. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestStartAfterACutOfALongPathThroughTheReleaseIsTimely(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/cut-of-a-long-path", 500))
+	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/cut-of-a-long-path", 6000))
+}
+
+// The round trips of path and publisher and a tick take almost the whole 3 s, so about 0.5% of the seeds fail.
+// With two probes a second and two repetitions of each answer, 8% and 5% do.
+func TestStartAfterACutOfALongPathThroughTheReleaseIsRarelyLate(t *testing.T) {
+	if !isReleaseAvailable() {
+		t.Skip("the schedules need the build tag release")
+	}
+	const seedCount, maxFailureCount = 400, 9
+	for _, familySeed := range []uint64{2849, 3288} {
+		recorded := generateShortCut(familySeed)
+		summary := runBatch(func(seed uint64) Schedule { return Schedule{Seed: seed, Trace: recorded.Trace} }, seedCount, seedCount)
+		failingSeeds := slices.Concat(slices.Collect(maps.Values(summary.failingSeeds))...)
+		require.LessOrEqual(t, len(failingSeeds), maxFailureCount, "short-cut %d", familySeed)
+	}
 }
 
 func TestStartDuringALossyReconnectionIsTimely(t *testing.T) {

@@ -23,6 +23,9 @@ const maxProbedRoutes = 32
 type releaseState struct {
 	provenRoutes []*provenRoute
 	areProofsDue bool // They do not wait for the heartbeat.
+	// repeatedSets are probed again at nextRepeatAt, for as long as they are expedited.
+	repeatedSets []*lease.Set
+	nextRepeatAt timing.Time
 }
 
 // provenRoute is the proxy members for the claims of one route.
@@ -165,7 +168,7 @@ func (p *Peer) AppendProbes(probes []control.Probe) []control.Probe {
 	if p.leases.SupportsExpedite {
 		return probes
 	}
-	for _, set := range p.leases.TakeExpeditedSets() { // The peer forwards the probes to a relay that expedites its stamps.
+	for _, set := range p.takeProbedSets() { // The peer forwards the probes to a relay that expedites its stamps.
 		for _, r := range set.Owner.(*origin).routes {
 			if r.peer == p && r.isInUse() {
 				probes = append(probes, control.Probe{Key: r.getUpstreamKey(), RequiredAt: now})
@@ -174,6 +177,40 @@ func (p *Peer) AppendProbes(probes []control.Probe) []control.Probe {
 	}
 	return probes
 }
+
+// takeProbedSets returns the expedited sets whose probes are due. An origin of 7e914c8 passes on a publisher's answer between its
+// ticks only for a probe, and a lost proof blocks the next ones until later packets reveal the loss. A long path has no time
+// for either wait, so a mesh that has one repeats its probes in each stamp round.
+func (p *Peer) takeProbedSets() []*lease.Set {
+	t, state, requested := p.table, &p.release, p.leases.TakeExpeditedSets()
+	state.repeatedSets = slices.DeleteFunc(state.repeatedSets, func(set *lease.Set) bool {
+		return t.isLate || set.IsRemoved() || !set.IsExpedited() || slices.Contains(requested, set)
+	})
+	repeated := state.repeatedSets
+	if len(requested) > 0 && !t.isLate && t.HasLongPath() {
+		state.repeatedSets = append(state.repeatedSets, requested...)
+	}
+	if t.clock.Now < state.nextRepeatAt {
+		return requested
+	}
+	state.nextRepeatAt = t.clock.Now + timing.Resolution
+	for _, set := range repeated {
+		// A stamp between ticks can pass the last answer of a slow publisher, which such an origin then never finds timely again.
+		if !set.Owner.(*origin).hasSlowMember() {
+			requested = append(requested, set)
+		}
+	}
+	return requested
+}
+
+func (o *origin) hasSlowMember() bool {
+	return slices.ContainsFunc(o.cohorts, func(c cohort) bool {
+		return c.memberCount > 0 && slices.ContainsFunc(c.listings, func(l listing) bool { return l.isSlow })
+	})
+}
+
+// RepeatsProbes reports whether AppendProbes should be called in the next stamp round.
+func (p *Peer) RepeatsProbes() bool { return len(p.release.repeatedSets) > 0 }
 
 func (o *origin) startVouching() {
 	if o.vouched == nil {

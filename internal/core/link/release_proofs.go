@@ -17,10 +17,11 @@ const maxHeldProofs = 1 << 16
 
 // The peer forwards a proof at once only while the time that its own peers require has not been reached. An answer therefore
 // falls short of that time, within the peer's tolerance of 20 ms, and rises with each of the next stamps, which then pass without delay.
+// On a long path the peer's probes are up to a second apart, so the repetitions cover the stamps of a whole timing.StampTimeout.
 const (
 	maxOpenProbes    = 64
-	probeRepeatCount = 2
-	probeRepeatStep  = 4 * time.Millisecond
+	probeRepeatCount = int(timing.StampTimeout / timing.Tick)
+	probeRepeatStep  = 2 * time.Millisecond
 )
 
 type openProbe struct {
