@@ -2,7 +2,6 @@ package claims
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -77,13 +76,15 @@ func updateExemption(first *Publication) {
 // reviewExpired maintains flagExpired. A publication that returns to a full table keeps it until there is room.
 func (o *origin) reviewExpired() {
 	t := o.table
-	isDisconnected := func(r *route) bool { return r.entryCount > 0 && !r.isConnected() }
-	if o.isLocal() || !o.hasExpiredEntries && !slices.ContainsFunc(o.routes, isDisconnected) {
+	if o.isLocal() {
 		return
 	}
-	o.hasExpiredEntries = false
 	for _, r := range o.routes {
 		isConnected := r.isConnected()
+		if isConnected && !r.hasExpiredEntries {
+			continue
+		}
+		r.hasExpiredEntries = false
 		for _, e := range r.iterateEntries() {
 			switch isExpired := !isConnected && e.Flags&flagAnnounced == 0; {
 			case isExpired == (e.Flags&flagExpired != 0):
@@ -97,7 +98,7 @@ func (o *origin) reviewExpired() {
 					t.reportChange(p)
 				}
 			}
-			o.hasExpiredEntries = o.hasExpiredEntries || e.Flags&flagExpired != 0
+			r.hasExpiredEntries = r.hasExpiredEntries || e.Flags&flagExpired != 0
 		}
 	}
 }

@@ -23,6 +23,7 @@ type Statistics struct {
 
 	RerouteCount  uint64
 	ExpediteCount uint64
+	ReviewCount   uint64 // Full reviews of origins.
 	WakeCount     uint64 // Visits of waiting publications.
 	Refusals      [RefusalCount]uint64
 }

@@ -60,7 +60,10 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 }
 
 func (o *origin) reportMemberChange(p *Publication) {
-	if o.requestReview(); p.cancelWait() || p.IsAnnounced() && p.HasSiblings() && p.IsSilent() { // Another of its run may continue it.
+	if !p.IsRouted() || o.table.mayExpire(o.getTimers(), o.table.clock.Now+timing.Tick) {
+		o.requestReview()
+	}
+	if p.cancelWait() || p.IsAnnounced() && p.HasSiblings() && p.IsSilent() { // Another of its run may continue it.
 		o.table.reportChange(p)
 	}
 }
@@ -111,18 +114,7 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 	}
 }
 
-func (t leaseListener) HandleRenewal(set *lease.Set) {
-	o := set.Owner.(*origin)
-	if o.tree.IsAwaitingStamp() {
-		o.tree.RequestReview()
-	}
-	o.handleNewEvidence()
-}
-
-func (o *origin) handleNewEvidence() {
-	o.hasNewEvidence = true
-	o.requestReview()
-}
+func (t leaseListener) HandleRenewal(set *lease.Set) { set.Owner.(*origin).handleStamp(set) }
 
 // HandleExpediteRequest sends the deferred ends. The peer may wait for a claim that arrived after the live set had ended its publication.
 // A late relay does not: its peers ask for most origins, so the messages of a whole storm of ends would precede its starts.

@@ -1,8 +1,10 @@
 package claims
 
 import (
+	"iter"
 	"maps"
 
+	"github.com/relaymesh/relaymesh/internal/core/names"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -23,6 +25,16 @@ func (o *origin) scheduleSweep(at timing.Time) {
 	o.ScheduleReview(at)
 }
 
+// scheduleRouteSweep is scheduleSweep for the entries of r, which has no peer. That sweep visits no tombstone, unless r is noRoute.
+func (o *origin) scheduleRouteSweep(r *route, at timing.Time) {
+	if r == noRoute {
+		o.scheduleSweep(at)
+		return
+	}
+	o.routeSweepAt = min(o.routeSweepAt, at)
+	o.ScheduleReview(at)
+}
+
 func (t *Table) hasExcessTombstones() bool {
 	return t.statistics.TombstoneCount > t.config.MaxBroadcasts
 }
@@ -30,20 +42,20 @@ func (t *Table) hasExcessTombstones() bool {
 // sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
 func (o *origin) sweepPublications() {
 	t, now := o.table, o.table.clock.Now
-	if now < o.sweepAt {
-		o.ScheduleReview(o.sweepAt)
+	if dueAt := min(o.sweepAt, o.routeSweepAt); now < dueAt {
+		o.ScheduleReview(dueAt)
 		return
 	}
 	if t.visitBudget <= 0 && !t.hasExcessTombstones() {
 		o.queueReview()
 		return
 	}
-	o.sweepAt = timing.Infinity
-	visitCount := 0
-	for _, e := range o.log.Entries {
-		if r := o.getRoute(e.Route); e.Handle == 0 || r.peer != nil || o.isLocal() && e.Flags&flagEnded == 0 {
-			continue
-		}
+	visitCount, isFull := 0, now >= o.sweepAt || t.hasExcessTombstones()
+	if o.routeSweepAt = timing.Infinity; isFull {
+		o.sweepAt = timing.Infinity
+	}
+	o.ScheduleReview(o.sweepAt)
+	for e := range o.iterateUnclaimedEntries(isFull) {
 		if visitCount >= maxSweepVisits {
 			o.sweepAt = now
 			o.queueReview()
@@ -58,11 +70,33 @@ func (o *origin) sweepPublications() {
 			visitCount += countSiblings(p, 0)
 			o.freePublication(p)
 		} else {
-			o.scheduleSweep(max(expiresAt, now+sweepInterval))
+			o.scheduleRouteSweep(p.getRoute(), max(expiresAt, now+sweepInterval))
 		}
 	}
 	t.recordVisits(visitCount)
 	o.compactLog()
+}
+
+// iterateUnclaimedEntries yields the entries that neither a peer nor a local publisher claims. Unless isFull, it skips those of noRoute.
+func (o *origin) iterateUnclaimedEntries(isFull bool) iter.Seq[*names.Entry] {
+	return func(yield func(*names.Entry) bool) {
+		for _, r := range o.routes {
+			if r.peer != nil || o.isLocal() {
+				continue
+			}
+			for _, e := range r.iterateEntries() {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+		for position := 0; isFull && position < len(o.log.Entries); position++ {
+			e := &o.log.Entries[position]
+			if e.Route == noRoute.slot && e.Handle != 0 && (!o.isLocal() || e.Flags&flagEnded != 0) && !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // pruneSiblings frees the oldest tombstone of a name that has too many, and returns a publication that remains. siblingCount excludes tombstones.
@@ -139,12 +173,20 @@ func (o *origin) freePublication(p *Publication) {
 // compactLog keeps the log, and all that is sized like it, within twice the publications that the origin has.
 func (o *origin) compactLog() {
 	o.queueChanges()
+	for _, r := range o.routes {
+		r.pruneWithdrawnPositions()
+	}
 	remapping := o.log.Compact()
 	if remapping == nil {
 		return
 	}
 	for position, e := range o.log.Entries {
 		o.table.getByHandle(e.Handle).position = uint32(position)
+	}
+	for _, r := range o.routes {
+		for index, position := range r.withdrawnPositions {
+			r.withdrawnPositions[index] = remapping[position]
+		}
 	}
 	o.deferredEnds.ApplyRemapping(remapping)
 	for _, c := range o.cursors {

@@ -155,9 +155,13 @@ func (t *Table) ApplyTimeouts() {
 	for index := range t.timers {
 		timers := &t.timers[index]
 		if t.mayExpire(timers, now+timing.Tick) {
-			if o := t.originsByIndex[index]; o.findNextExpiry() < now+timing.Tick {
-				o.handleNewEvidence()
+			o := t.originsByIndex[index]
+			if expiresAt := o.findNextExpiry(); expiresAt <= now {
+				o.hasNewEvidence = true
+				o.requestReview()
 				continue
+			} else if expiresAt < now+timing.Tick {
+				t.setTimeout(expiresAt)
 			}
 		}
 		switch dueAt := min(timers.reviewAt, timers.claimsDueAt); {
