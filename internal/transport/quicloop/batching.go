@@ -22,7 +22,7 @@ const (
 	// maxDelaySample limits the effect of a single pause to a few intervals.
 	maxDelaySample = 2 * time.Millisecond
 	// fullBatchCount datagrams cost much more than their wake-up, so the loop waits for no more.
-	fullBatchCount = 128
+	fullBatchCount = 32
 	// delaySampleInterval is the period of the timer that measures the scheduling delay while the sockets are not muted.
 	delaySampleInterval = 4 * time.Millisecond
 )
