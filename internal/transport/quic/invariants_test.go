@@ -64,6 +64,11 @@ func checkInvariants(t testing.TB, c *Connection) {
 }
 
 func checkStreams(t testing.TB, table *streamTable) {
+	for _, entry := range table.cache {
+		if entry.stream != nil && entry.stream != table.streams[entry.id] {
+			t.Fatalf("the cache holds stream %d, which is not in the table", entry.id)
+		}
+	}
 	var unacceptedCount, fragmentCount, scheduledCount, queuedCount int
 	var unreadBytes, incomingCount, heldBytes, endedCount int64
 	for _, s := range table.streams {

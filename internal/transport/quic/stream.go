@@ -56,7 +56,7 @@ func (s *Stream) removeIfComplete() {
 	}
 	s.isRemoved = true
 	t := &s.connection.streams
-	delete(t.streams, s.id)
+	t.deleteStream(s.id)
 	switch {
 	case s.isMessage:
 		t.messages.recycleStream(s)

@@ -166,7 +166,7 @@ func (t *streamTable) resolveFrame(frame sentFrame, isLost bool) {
 		counts.isLimitPending = counts.isLimitPending || isLost
 		return
 	}
-	switch s := t.streams[frame.streamID]; {
+	switch s := t.getStream(frame.streamID); {
 	case s == nil:
 	case frame.frameType == frameStream:
 		s.resolveStreamFrame(frame, isLost)

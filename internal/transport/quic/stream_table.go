@@ -35,6 +35,7 @@ type streamCounts struct {
 type streamTable struct {
 	acknowledgedRun sentFrame // It is set only while an ACK frame is handled.
 	streams         map[int64]*Stream
+	cache           [streamCacheSize]cachedStream
 	// localBit is bit 0 of the IDs of the streams that this side opens.
 	localBit  int64
 	counts    [directionCount]streamCounts
@@ -156,7 +157,7 @@ func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
 	case direction == Unidirectional && t.isLocal(id) != isForOutput, t.isLocal(id) && index >= counts.outgoingCount:
 		return nil, newTransportError(codeStreamState, "frame type %#x is not allowed on stream %d", frameType, id)
 	case t.isLocal(id):
-		return t.streams[id], nil
+		return t.getStream(id), nil
 	case index >= counts.incomingLimit:
 		return nil, newTransportError(codeStreamLimit, "stream %d exceeds the limit of %d streams", id, counts.incomingLimit)
 	}
@@ -170,7 +171,7 @@ func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
 			counts.unaccepted.pushBack(stream)
 		}
 	}
-	return t.streams[id], nil
+	return t.getStream(id), nil
 }
 
 func (t *streamTable) handleMaxStreams(direction Direction, limit int64) error {
