@@ -119,14 +119,6 @@ func (p *Publication) IsSilent() bool {
 	return p.HasUniqueID() && (p.IsEnded() || len(p.getCohort().listings) == 0)
 }
 
-// GetListedAt returns a time by which this relay knew of the publication. A live set may have told of it before any claim.
-func (p *Publication) GetListedAt() timing.Time {
-	if p.HasUniqueID() {
-		return p.origin.listedAt
-	}
-	return p.origin.table.clock.Now
-}
-
 func (t *Table) isFresh(heardAt timing.Time) bool { return t.clock.Now-heardAt < timing.FreshAge }
 
 // getStampedAt returns the origin's latest stamp that has crossed at most maxHops links.

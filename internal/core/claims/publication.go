@@ -149,6 +149,9 @@ func (p *Publication) SetTakingOver(isTakingOver bool) {
 	}
 }
 
+// CancelWait withdraws what AwaitEvidence and the like have asked for.
+func (p *Publication) CancelWait() { p.cancelWait() }
+
 // SetSubscribed records whether the publication's frames are in use. Its claims then precede others.
 func (p *Publication) SetSubscribed(isSubscribed bool) { p.setFlag(flagSubscribed, isSubscribed) }
 

@@ -39,6 +39,19 @@ func (o *origin) findMemberAge(id uint64) timing.Time {
 	return lease.MaxMemberAge
 }
 
+// GetListedAt returns a time by which this relay knew of the publication. A live set may have told of it long before any claim.
+func (p *Publication) GetListedAt() timing.Time {
+	o, now := p.origin, p.origin.table.clock.Now
+	if !p.HasUniqueID() {
+		return now
+	}
+	// The age is in whole ticks. That of an old member may exceed the time for which this relay has known it.
+	if age := o.findMemberAge(p.ID); age < lease.MaxMemberAge && p.ID > o.oldMembers.maxID {
+		return min(o.listedAt, now.Truncate(timing.Tick)-age+timing.Tick)
+	}
+	return o.listedAt
+}
+
 // isReceivingOldMembers bounds the use of oldMembers.maxID, which exceeds later IDs if it was minted above a sibling's.
 func (o *origin) isReceivingOldMembers() bool {
 	return o.isAwaitingClaims || o.table.isFresh(o.oldMembers.learnedAt)
