@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func measureHeapBytes() int {
@@ -29,19 +30,11 @@ func TestTableReturnsItsMemoryAfterALargePublisherHasLeft(t *testing.T) {
 	require.Equal(t, 1, m.Relays[1].Table.GetStatistics().RecordCount)
 }
 
-func measureAllocatedBytes(action func()) int {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	action()
-	runtime.ReadMemStats(&after)
-	return int(after.TotalAlloc - before.TotalAlloc)
-}
-
 func TestCheckOfACompleteTableListsNoMembers(t *testing.T) {
 	const nameCount = 50_000
 	m := nodetest.NewPath(t, 2, false)
 	m.Relays[0].Publish(nodetest.GenerateNames(0, nameCount)...)
 	m.AdvanceTime(2 * timing.Lease)
 	require.Equal(t, nameCount, m.Relays[1].CountAnnounced())
-	require.Less(t, measureAllocatedBytes(func() { require.True(t, m.Relays[1].Table.BeginTransfer().CheckCompletion()) }), nameCount)
+	require.Less(t, testsupport.MeasureAllocatedBytes(func() { require.True(t, m.Relays[1].Table.BeginTransfer().CheckCompletion()) }), nameCount)
 }

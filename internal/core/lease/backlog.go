@@ -11,77 +11,94 @@ import (
 // stamps takes a small part of the time that its changes cost here, so the next relay need not wait for that.
 type backlog struct {
 	versions []queuedVersion
-	changes  []Member // Those of all versions, in order.
-	// peakChangeCount is the maximum length of changes since the last tick.
-	peakChangeCount int
+	// encodedChanges are those of all versions, in order. Decoded, those of a table would take as much memory as its live sets.
+	encodedChanges []byte
+	changeCount    int
+	changes        []Member // Scratch space.
+	// peakByteCount is the maximum length of encodedChanges since the last tick.
+	peakByteCount int
 	prefetcher
 }
 
 type queuedVersion struct {
-	set                   *Set
-	heardAt               timing.Time // The newest stamp of the versions before it.
-	changeCount, endCount int32
+	set                    *Set
+	heardAt                timing.Time // The newest stamp of the versions before it.
+	changeCount, byteCount int32
 }
 
-// maxKeptChangeCount bounds the memory of an idle backlog.
-const maxKeptChangeCount = 8 << 10
+// maxKeptBytes of encoded changes bound the memory of an idle backlog.
+const maxKeptBytes = 32 << 10
 
-// queueVersion takes the changes of the next version from r and returns them, unless they are malformed.
+// queueVersion takes the changes of the next version from r, unless they are malformed. The result is valid until the next call.
 func (b *backlog) queueVersion(s *Set, r *field.Reader) []Member {
-	if len(r.Rest) > cap(b.changes)-len(b.changes) { // A change has at least one byte.
-		b.changes = slices.Grow(b.changes, max(len(r.Rest), len(b.changes)))
-	}
-	changes := readChanges(r, b.changes[len(b.changes):])
-	if r.Err != nil {
+	encoded := r.Rest
+	if b.changes = readChanges(r, b.changes[:0]); r.Err != nil {
 		return nil
 	}
-	version := queuedVersion{set: s, heardAt: s.newestAt, changeCount: int32(len(changes))}
+	s.queuedJoinCount += int32(countJoins(b.changes))
+	b.versions = append(b.versions, queuedVersion{s, s.newestAt, int32(len(b.changes)), int32(len(encoded))})
+	b.encodedChanges, b.changeCount = append(b.encodedChanges, encoded...), b.changeCount+len(b.changes)
+	s.maxHeardAt = min(s.maxHeardAt, s.newestAt)
+	return b.changes
+}
+
+// countJoins returns at least the number of members that changes add.
+func countJoins(changes []Member) (joinCount int) {
 	for _, change := range changes {
-		if change.State == Left {
-			version.endCount++
+		if change.State != Left {
+			joinCount++
 		}
 	}
-	b.versions, b.changes = append(b.versions, version), b.changes[:len(b.changes)+len(changes)]
-	s.maxHeardAt = min(s.maxHeardAt, version.heardAt)
-	return changes
+	return joinCount
 }
 
 // CountQueuedChanges returns the work of the next ApplyVersions.
-func (b *backlog) CountQueuedChanges() int { return len(b.changes) }
+func (b *backlog) CountQueuedChanges() int { return b.changeCount }
 
 // ApplyVersions brings the members of all sets up to the versions that have arrived.
 func (b *backlog) ApplyVersions() {
-	changes := b.changes
+	encoded := b.encodedChanges
 	for batch := range slices.Chunk(b.versions, prefetchCount/2) {
-		b.prefetchChanges(batch, changes)
+		b.prefetchChanges(batch, encoded)
 		for _, version := range batch {
-			s := version.set
-			s.maxHeardAt = version.heardAt
-			s.reserveMembers(int(version.changeCount - version.endCount))
-			for chunk := range slices.Chunk(changes[:version.changeCount], prefetchCount) {
-				if version.changeCount > prefetchCount {
-					b.addSearches(s, chunk)
-					b.runSearches()
-				}
-				for _, change := range chunk {
-					s.setState(change.ID, change.State)
-				}
-			}
-			s.removeHoles()
-			changes = changes[version.changeCount:]
+			version.set.maxHeardAt = version.heardAt
+			b.changes = readChanges(&field.Reader{Rest: encoded[:version.byteCount]}, b.changes[:0])
+			b.applyChanges(version.set, b.changes)
+			encoded = encoded[version.byteCount:]
 		}
 	}
 	for _, version := range b.versions {
 		version.set.maxHeardAt = timing.Infinity
 	}
-	b.peakChangeCount = max(b.peakChangeCount, len(b.changes))
-	b.versions, b.changes = b.versions[:0], b.changes[:0]
+	b.peakByteCount = max(b.peakByteCount, len(b.encodedChanges))
+	b.versions, b.encodedChanges, b.changeCount = b.versions[:0], b.encodedChanges[:0], 0
+}
+
+// applyChanges grows a set that gains members only once for all its queued versions.
+func (b *backlog) applyChanges(s *Set, changes []Member) {
+	joinCount := countJoins(changes)
+	if joinCount > 0 && (len(s.members) == 0 || changes[0].ID > s.members[len(s.members)-1].ID) {
+		s.reserveMembers(min(int(s.queuedJoinCount), maxMembers))
+	} else {
+		s.reserveMembers(joinCount)
+	}
+	s.queuedJoinCount -= int32(joinCount)
+	for chunk := range slices.Chunk(changes, prefetchCount) {
+		if len(changes) > prefetchCount {
+			b.addSearches(s, chunk)
+			b.runSearches()
+		}
+		for _, change := range chunk {
+			s.setState(change.ID, change.State)
+		}
+	}
+	s.removeHoles()
 }
 
 // trimBacklog runs at each tick. It keeps large arrays while the rounds of a table or a storm use them.
 func (b *backlog) trimBacklog() {
-	if len(b.versions) == 0 && cap(b.changes) > max(maxKeptChangeCount, 8*b.peakChangeCount) {
-		b.versions, b.changes = nil, nil
+	if len(b.versions) == 0 && cap(b.encodedChanges) > max(maxKeptBytes, 8*b.peakByteCount) {
+		b.versions, b.encodedChanges, b.changes = nil, nil, nil
 	}
-	b.peakChangeCount = 0
+	b.peakByteCount = 0
 }

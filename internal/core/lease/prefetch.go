@@ -48,13 +48,14 @@ func (p *Peer) prefetchSets(items []byte) (remainingBytes int) {
 	return len(items)
 }
 
-// prefetchChanges loads the owners of a batch of versions, and the members of the short ones. changes begins with theirs.
-func (f *prefetcher) prefetchChanges(batch []queuedVersion, changes []Member) {
+// prefetchChanges loads the owners of a batch of versions, and the members of the short ones. encoded begins with their changes.
+func (f *prefetcher) prefetchChanges(batch []queuedVersion, encoded []byte) {
+	changes := make([]Member, 0, prefetchCount)
 	for _, version := range batch {
 		if version.changeCount <= prefetchCount {
-			f.addSearches(version.set, changes[:version.changeCount])
+			f.addSearches(version.set, readChanges(&field.Reader{Rest: encoded[:version.byteCount]}, changes))
 		}
-		changes = changes[version.changeCount:]
+		encoded = encoded[version.byteCount:]
 	}
 	for _, version := range batch {
 		version.set.table.listener.PrefetchOwner(version.set)
