@@ -27,7 +27,7 @@ type lateEndGate struct {
 	// promptUntil is the time by which writtenEnds must be sent to count as prompt. It is timing.Never if they are late or exceed a packet.
 	promptUntil    timing.Time
 	lateDeliveries []endDelivery // Oldest first.
-	heldStarts     []uint32
+	heldStarts     indexQueue
 }
 
 type endBatch struct {

@@ -40,7 +40,7 @@ type Watcher struct {
 	// Publications are held by their Index, and checked again when they are output.
 	active               indexSet // Those whose Active was output, and whose Ended is not queued.
 	faultEnds, cleanEnds endQueue // They precede all starts.
-	starts               []uint32
+	starts               indexQueue
 	queued               indexSet // The members of starts and heldStarts.
 
 	// A scan continues at nextIndex for the empty prefix, and at nextName for any other. With isScanDue another follows it.
@@ -58,8 +58,6 @@ const (
 	scanQuantum = 256
 	// maxStartsPerQuantum is the number of dequeued starts after which a scan continues although further starts are queued.
 	maxStartsPerQuantum = 2 * scanQuantum
-	// From minStormStartCount the queue of starts grows in large steps.
-	minStormStartCount = 2
 	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
 	maxSkippedStarts = 4096
 )
@@ -98,10 +96,7 @@ func (w *Watcher) wakeReader() {
 
 func (w *Watcher) queueStart(index uint32) {
 	if w.queued.addIndex(index) {
-		if len(w.starts) == cap(w.starts) && len(w.starts) >= minStormStartCount {
-			w.starts = slices.Grow(w.starts, max(scanQuantum, len(w.starts)))
-		}
-		w.starts = append(w.starts, index)
+		w.starts.pushIndex(index)
 		w.wakeReader()
 	}
 }
@@ -143,13 +138,13 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 		case w.IsScanning() && w.dequeuedStartCount >= maxStartsPerQuantum:
 			w.continueScan()
 		case len(w.starts) > 0:
-			p, previousLength := w.announcer.table.GetPublication(w.starts[0]), len(output)
+			p, previousLength := w.announcer.table.GetPublication(w.starts[0].first), len(output)
 			if w.isAwaitingWrite(p) {
 				return output
 			}
-			w.queued.removeIndex(w.starts[0])
+			w.queued.removeIndex(w.starts.popIndex())
 			w.dequeuedStartCount++
-			if output, w.starts = w.appendStart(output, p), w.starts[1:]; len(output) == previousLength {
+			if output = w.appendStart(output, p); len(output) == previousLength {
 				skippedCount++
 			}
 		case !w.continueScan():
@@ -254,6 +249,6 @@ func (w *Watcher) holdStart(index uint32) {
 		if a := w.announcer; len(w.heldStarts) == 0 {
 			a.holdingWatchers = append(a.holdingWatchers, w)
 		}
-		w.heldStarts = append(w.heldStarts, index)
+		w.heldStarts.pushIndex(index)
 	}
 }

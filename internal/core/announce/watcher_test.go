@@ -2,7 +2,6 @@ package announce_test
 
 import (
 	"errors"
-	"runtime"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -278,11 +278,7 @@ func TestOneStartAllocatesLittleForBlockedWatchersOfALargeTable(t *testing.T) {
 	for range watcherCount {
 		watcher = r.AddWatcher("")
 	}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	r.Publish("new")
-	runtime.ReadMemStats(&after)
-	require.Less(t, int(after.TotalAlloc-before.TotalAlloc)/watcherCount, maxBytesPerWatcher)
+	require.Less(t, testsupport.MeasureAllocatedBytes(func() { r.Publish("new") })/watcherCount, maxBytesPerWatcher)
 	require.Equal(t, "+new", watcher.ReadEvents()[0])
 }
 
