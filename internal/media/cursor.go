@@ -143,7 +143,7 @@ func (c *cursor) handleHead(outcome reply) {
 	case outcome.replica != r:
 		c.abandonUnknownRanges()
 	case r.hasEnded():
-	case c.outlastsAnnouncement() && !outcome.isHeadAssumed:
+	case c.outlastsAnnouncement() && (!outcome.isHeadAssumed || !c.header.IsUnverified):
 		c.hasHead, c.retryTime = false, r.node.now+RetryInterval
 	case outcome.isHeadAssumed && c.mayHaveObjectsInFlight():
 		c.hasHead, c.isRepeatingQuery, c.retryTime = false, true, r.node.now+assumedHeadInterval

@@ -19,6 +19,9 @@ type ViewerConfig struct {
 	// Otherwise the viewer starts at the first group of a log that is younger than itself, and at the newest group of an older one.
 	Start    Position
 	HasStart bool
+	// IncludesJoinDelay also starts at the first group of a log that began up to maxJoinDelay before the viewer. It is for
+	// a relay whose own viewers may have called before that, and cannot learn the log's age. After a longer wait they ask for earlier groups.
+	IncludesJoinDelay bool
 	// AcceptsPartialStart starts no earlier than where an adapter has joined a log.
 	AcceptsPartialStart bool
 	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues
@@ -224,7 +227,7 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 		}
 	case resumeGroup > 0 && (r.header.IsUnverified || v.history[len(v.history)-1].header.IsUnverified):
 		start = getEarlier(start, Position{Group: resumeGroup - 1})
-	case r.startTime >= v.startTime:
+	case r.startTime >= v.startTime, v.config.IncludesJoinDelay && r.startTime >= v.startTime-maxJoinDelay:
 		start = Position{}
 	}
 	if v.config.HasStart && len(v.history) > 0 && r.header.HasConsecutiveGroups && hasPublication(r.publications, v.history[0].lastPublication) {

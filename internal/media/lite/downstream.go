@@ -114,6 +114,7 @@ func (d *downstream) openViewer(startGroup uint64) {
 	d.viewer = d.session.adapter.node.AddViewer(media.ViewerConfig{
 		Track: d.track, Preferences: d.getPreferences(), OnReady: d.flow.RequestTurn,
 		Start: d.output.start, HasStart: startGroup > 0, AcceptsPartialStart: d.options.StartGroup == 0,
+		IncludesJoinDelay: d.report != nil && d.isForRelay(),
 	})
 	d.applyOptions()
 	d.viewer.SetAnnouncedAs(d.publication, d.shownID)

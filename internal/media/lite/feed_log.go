@@ -18,6 +18,7 @@ type copiedLog struct {
 	covered          media.RangeSet
 	assumed          media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
 	dataTime         timing.Time    // When bytes of a group last arrived.
+	resumeTime       timing.Time    // When they last did so after a pause.
 	headTime         timing.Time    // When the head last advanced.
 	maxHeadInterval  time.Duration
 	newestGroupBytes int // In the cache of the node.
@@ -34,6 +35,15 @@ func (l *copiedLog) isEmpty() bool { return l.isDescribed && len(l.covered) == 0
 type gapMark struct {
 	time        timing.Time
 	endSequence uint64
+}
+
+// recordData is called when bytes of a group arrive.
+func (f *feed) recordData() {
+	l, now := &f.log, f.getTime()
+	if now-l.dataTime > pauseDuration {
+		l.resumeTime = now
+	}
+	l.dataTime = now
 }
 
 func (f *feed) emitRecord(record media.Record) error {

@@ -10,6 +10,9 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
+// stallTimeout is how long a query for the head waits for an overdue frame. The answer must precede the timeout of the viewer.
+const stallTimeout = media.SettleTimeout - 2*media.RetryInterval
+
 type pendingQuery struct {
 	media.Query
 	startTime, repeatTime timing.Time
@@ -119,13 +122,33 @@ func (f *feed) isHeadKnownSince(queryTime timing.Time) bool {
 	case f.state == StateReplaced: // A relay refuses a client a replaced publication unless its publisher has left.
 		return u.report != nil && f.retry.refusalTime >= queryTime && f.getTime()-queryTime >= pauseDuration
 	}
-	return f.isLive() && f.getTime()-max(queryTime, f.active.activationTime) >= f.getHeadDelay(queryTime)
+	return f.isLive() && f.getTime()-max(queryTime, f.active.activationTime) >= f.getHeadDelay(queryTime) && !f.mayBeStalled(queryTime)
+}
+
+// mayBeStalled reports whether objects from before queryTime may still wait at a relay that cannot ask for the head. A stalled
+// route looks like an idle track, so only later data shows that it works, once the backlog has had the time to follow.
+func (f *feed) mayBeStalled(queryTime timing.Time) bool {
+	l, now, timeout := &f.log, f.getTime(), timing.Lease
+	if f.active.report == nil || l.info.IsUnverified {
+		return false
+	}
+	if l.dataTime >= queryTime+reviewInterval {
+		return now-l.resumeTime < pauseDuration && now-queryTime < stallTimeout
+	}
+	if l.maxHeadInterval > 0 && f.isFrameOverdue() {
+		timeout = stallTimeout
+	}
+	return now-queryTime < timeout
+}
+
+func (f *feed) isFrameOverdue() bool {
+	return f.getTime()-f.log.headTime > 2*f.log.maxHeadInterval+pauseDuration
 }
 
 func (f *feed) getHeadDelay(queryTime timing.Time) time.Duration {
 	switch {
-	case f.getTime()-f.log.headTime > 2*f.log.maxHeadInterval+pauseDuration:
-		return timing.Lease // A frame is overdue, and a relay keeps a subscription whose route has failed for this long.
+	case f.isFrameOverdue():
+		return timing.Lease // A relay keeps a subscription whose route has failed for this long.
 	case f.state == StateAnnounced:
 		return gapTimeout // The lease of a publisher that has left can expire at the viewer's relay first.
 	case f.active.activationTime > queryTime:

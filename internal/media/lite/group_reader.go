@@ -34,7 +34,7 @@ func (r *groupReader) confirmGroup() {
 	r.setPartialFrame(true) // The end of the track waits for its unread bytes.
 	r.upstream.guard.ConfirmGroup(func() {
 		r.setPartialFrame(false)
-		r.upstream.feed.log.dataTime = r.upstream.feed.getTime()
+		r.upstream.feed.recordData()
 		r.stream.SetPaused(false)
 	})
 }
@@ -45,7 +45,7 @@ func (r *groupReader) readGroup() {
 		return
 	}
 	data, readErr := r.stream.Peek()
-	if f.log.dataTime = f.getTime(); len(data) > 0 && r.next.Group+2 < u.endSequence {
+	if f.recordData(); len(data) > 0 && r.next.Group+2 < u.endSequence {
 		f.session.backlogTime = f.log.dataTime
 	}
 	parseFrame, remainingBytes := r.parseFrame, len(data)

@@ -251,7 +251,8 @@ func (u *upstream) addGroup(stream Stream, sequence uint64) {
 func (u *upstream) recordGroup(sequence uint64) {
 	f, group := u.feed, makeGroupRange(sequence, sequence)
 	u.sequences.Add(group)
-	u.sequences, f.log.dataTime = keepNewestRanges(u.sequences), f.getTime()
+	u.sequences = keepNewestRanges(u.sequences)
+	f.recordData()
 	if u.groupCount++; u.groupCount == 1 || sequence < u.firstSequence {
 		u.firstSequence = sequence
 	}

@@ -178,7 +178,42 @@ func TestViewerGetsTheFramesThatFollowedAnAbandonedQuery(t *testing.T) {
 	})
 }
 
-// Version 0.3 states no age of a log, so the viewer cannot tell this one from a log that preceded it.
+func TestPeerOfThePreviousReleaseGetsTheFirstGroupOfALogThatHasJustBegun(t *testing.T) {
+	runCases(t, map[string]time.Duration{"young": 0, "old": media.RetryInterval}, func(t *testing.T, age time.Duration) {
+		writer := newTestNode(t).startLog(nil)
+		writer.writeGroups(2, 1)
+		advanceTime(age + linkDelay)
+		peer := writer.subscribeAs(lite.RemotePeer, v1.Options{Ordered: true, MaxLatencyMilliseconds: testPublication.ID})
+		advanceTime(10 * linkDelay)
+		expected := map[uint64]string{0: wholeFrame, 1: wholeFrame}
+		if age > 0 {
+			delete(expected, 0)
+		}
+		peer.requireGroups(expected)
+	})
+}
+
+func TestStallOfAPeerOfThePreviousReleaseAtATakeoverLosesNoFrame(t *testing.T) {
+	type testCase struct{ interval, stall time.Duration }
+	runCases(t, map[string]testCase{
+		"sparse track": {2 * time.Second, 3 * time.Second},
+		"long stall":   {100 * time.Millisecond, 10 * time.Second},
+	}, func(t *testing.T, c testCase) {
+		viewer, subscription := startReportedTrack(t, testLogID)
+		advanceTime(c.interval)
+		subscription.sendGroups(1)
+		advanceTime(2 * linkDelay)
+		viewer.setState(lite.StateHidden, media.Publication{ID: testPublication.ID + 1})
+		advanceTime(c.stall)
+		subscription.sendGroups(2)
+		advanceTime(300 * time.Millisecond)
+		subscription.sendGroups(3)
+		advanceTime(time.Second)
+		viewer.requireHistory("0.0 1.0 2.0 3.0", outcome{result: media.ResultUnverified})
+	})
+}
+
+// Version 0.3 starts a further subscriber at its newest group, and states no age of a log. The viewer cannot tell this one from a log that preceded it.
 func TestViewerGetsTheFirstGroupOfALogThatBeganDuringAShortWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newTestNode(t)

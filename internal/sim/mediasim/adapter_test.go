@@ -229,7 +229,7 @@ func TestSchedulesOnDeliveryReports(t *testing.T) {
 // Each seed had a silent loss or a false error at a start, a move or a takeover.
 func TestRecordedSchedulesOnDeliveryReports(t *testing.T) {
 	s := setup{classes: []class{makeAdapterClass("report", dialectReport)}, newRouting: func(w *world) routing { return newRealRouting(t, w) }}
-	for _, seed := range []uint64{3691, 101450, 102767, 103021, 105131, 105884, 109915, 111041, 111369, 113936} {
+	for _, seed := range []uint64{3691, 101450, 102767, 103021, 105131, 105884, 109915, 111041, 111369, 113936, 7003334, 7004224, 7005444, 7009634} {
 		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
 	}
 }
