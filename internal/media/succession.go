@@ -93,6 +93,7 @@ func (c *cursor) isUndecided() bool { return c.isMuted && c.pending.IsUnbounded(
 func (c *cursor) discardSuccessors() {
 	v := c.viewer
 	v.isFinished = true
+	needsStart := c.isMuted
 	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
 		isCompleted := successor.progress != nil && successor.end.Reason == EndCompleted
 		first, hasOvertaken := successor.firstAnnouncementNumber, successor.hasPassedObject && !successor.isMuted
@@ -107,10 +108,10 @@ func (c *cursor) discardSuccessors() {
 			successor.isMuted, successor.mayInterrupt = true, v.config.OutlastsAnnouncement
 			successor.events = slices.DeleteFunc(successor.events, func(event Event) bool { return event.Kind == EventStart })
 		}
+		needsStart = needsStart || c.hasPassedObject && !successor.isMuted // The successor now comes between its objects.
 		v.cursors = slices.Insert(removeElement(v.cursors, successor), slices.Index(v.cursors, c), successor)
 	}
-	if c.isMuted {
-		c.isMuted = false
+	if c.isMuted = false; needsStart {
 		c.queueStart()
 	}
 }

@@ -166,6 +166,41 @@ func TestNoticesOfALargeAudienceMergeAndAreRevoked(t *testing.T) {
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
 }
 
+func TestViewerThatHasNotFollowedATakeoverDoesNotHideThatOfAnEarlierVersion(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaced[0].link.editMessage = func(message Message) Message {
+		if query, isQuery := message.(Query); isQuery {
+			query.Via = Publication{} // Neither version 0.4 nor an adapter sends a notice.
+			return query
+		}
+		return message
+	}
+	p.displaceViewers()
+	var violation error
+	if p.finishLog() == ResultComplete {
+		violation = errors.New("the result of the writer is complete, although a takeover has kept a group from a viewer without a notice")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestNoticeWhoseAnswerIsLostDoesNotFailTheWriter(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.peerLink.remote.isBlocked = true
+	p.announceTo(p.displaced, p.successor)
+	p.publisher.writeGroups(1, 10)
+	result := p.finishLog()
+	p.peerLink.closeLink(true)
+	p.edge.routeThrough(p.origin)
+	p.advanceTime(RetryInterval)
+	require.Len(t, p.displaced[0].listEvents(EventObject), 4)
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+	var violation error
+	if result == ResultMissing {
+		violation = errors.New("the first result of the writer is missing, although its viewer gets every object")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
 func TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter(t *testing.T) {
 	p := newTakeover(t, maxNoticeCount+2*sharedNoticeCount)
 	p.displaceViewers()

@@ -18,7 +18,7 @@ type copiedLog struct {
 	covered          media.RangeSet
 	assumed          media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
 	dataTime         timing.Time    // When bytes of a group last arrived.
-	resumeTime       timing.Time    // When they last did so after a pause.
+	backlogEnd       timing.Time    // Until when the backlog of the last pause may be arriving.
 	headTime         timing.Time    // When the head last advanced.
 	maxHeadInterval  time.Duration
 	newestGroupBytes int // In the cache of the node.
@@ -40,8 +40,8 @@ type gapMark struct {
 // recordData is called when bytes of a group arrive.
 func (f *feed) recordData() {
 	l, now := &f.log, f.getTime()
-	if now-l.dataTime > pauseDuration {
-		l.resumeTime = now
+	if pause := now - l.dataTime; pause > pauseDuration {
+		l.backlogEnd = now + min(pause/2, gapTimeout) // That leaves a sparse track some time before its next frame.
 	}
 	l.dataTime = now
 }

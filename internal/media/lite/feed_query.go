@@ -133,7 +133,7 @@ func (f *feed) mayBeStalled(queryTime timing.Time) bool {
 		return false
 	}
 	if l.dataTime >= queryTime+reviewInterval {
-		return now-l.resumeTime < pauseDuration && now-queryTime < stallTimeout
+		return now < l.backlogEnd && now-queryTime < stallTimeout
 	}
 	if l.maxHeadInterval > 0 && f.isFrameOverdue() {
 		timeout = stallTimeout

@@ -206,9 +206,9 @@ func TestStallOfAPeerOfThePreviousReleaseAtATakeoverLosesNoFrame(t *testing.T) {
 		viewer.setState(lite.StateHidden, media.Publication{ID: testPublication.ID + 1})
 		advanceTime(c.stall)
 		subscription.sendGroups(2)
-		advanceTime(300 * time.Millisecond)
-		subscription.sendGroups(3)
 		advanceTime(time.Second)
+		subscription.sendGroups(3)
+		advanceTime(2 * time.Second)
 		viewer.requireHistory("0.0 1.0 2.0 3.0", outcome{result: media.ResultUnverified})
 	})
 }

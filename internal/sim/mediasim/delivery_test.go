@@ -45,7 +45,11 @@ func (v *viewer) wasDisplacedFrom(l *writtenLog, o *observation, lacked []writte
 }
 
 // Caches are small and viewers are slow, but no process fails. In a chain of relays, each but the last acts as a further event loop.
+var evictionSetup = setup{
+	classes:    []class{{name: "evictions", hasMemoryLimits: true, hasSlowViewers: true, losesCopies: true, checksConfirmations: true}},
+	newRouting: newModelRouting,
+}
+
 func TestSchedulesWithEvictionsConfirmNoLostObject(t *testing.T) {
-	evicting := class{name: "evictions", hasMemoryLimits: true, hasSlowViewers: true, losesCopies: true, checksConfirmations: true}
-	runSchedules(t, setup{classes: []class{evicting}, newRouting: newModelRouting}, 1000)
+	runSchedules(t, evictionSetup, 1000)
 }

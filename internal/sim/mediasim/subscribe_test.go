@@ -132,9 +132,20 @@ func TestSchedulesOfSubscribeCalls(t *testing.T) {
 	runSchedules(t, setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}, 5600)
 }
 
-func TestSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
+func makeReportCallSetup(t *testing.T) setup {
 	reportClasses := makeSubscribeClasses(makeAdapterClass("report", dialectReport))
-	runSchedules(t, setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 400)
+	return setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}
+}
+
+func TestSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
+	runSchedules(t, makeReportCallSetup(t), 400)
+}
+
+// Each seed had a silent loss at a start or after a stall. The last passed objects of a completed log without an EventStart.
+func TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
+	for _, seed := range []uint64{7001261, 7002799, 7003403, 7004725, 7009785, 7012057, 7012747, 7013110, 7017159, 7017309, 7004498} {
+		assert.Empty(t, makeReportCallSetup(t).runSeed(seed).violations, "seed %d", seed)
+	}
 }
 
 // Each seed had a silent loss or a hang: after a refusal of a log that had ended or was then replaced, after

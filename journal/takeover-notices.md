@@ -1,0 +1,47 @@
+# How a writer learns of a takeover
+
+## Problem
+
+`Shutdown` must fail if a takeover has kept frames from a viewer, and must not if each such viewer has returned for them.
+The writer inferred both from subscriptions: a CANCEL of a relay's last viewer set the error, and a new reader cleared it. Subscriptions are shared and outlast failed routes, so they say nothing about one viewer.
+[Two corrections of that inference](bugs/shutdown-misjudges-a-takeover.md) had failed.
+
+A new check in the media simulation compares each writer's result with the Go viewers that have stopped before its last object. It failed in 297 of 5,600 schedules.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| The origin reports that its publication is hidden | Not built. Viewers that learn of a takeover after the last frame get every frame, so each quick handover would fail. |
+| Each relay forwards each displaced CANCEL at once | Not built. A fault loses it, the end of the log overtakes it, and version 0.4 does not forward it. |
+| **The query for the head is the notice** | Chosen. A viewer stops only at an answer to that query, so the writer has the notice first, on any route. It is already repeated and rerouted, and 0.4 forwards its unused field. |
+
+| Who revokes | Outcome |
+| --- | --- |
+| Any viewer that returns | One that misses the failback loses frames silently. |
+| Only the same viewer | Exact, but no two queries merge: each of 100,000 viewers would reach the publisher. |
+| One of a fixed number of IDs per viewer | Bounded, but even two viewers can collide. |
+| **The same viewer, with 16 shared IDs beyond 256 notices** | Chosen. A large audience gets no false error, and is exact for its first 256 viewers. |
+
+The resume digest was the first choice for the ID, but a relay clears it in a client's query. It also replaces the origin of a `via` that it knows, so the notice's ID is in the other half.
+A revocation names a log that does not exist, because a cache answers any query for an ended one.
+
+## What the simulation found
+
+| Step | False confirmations in 5,600 schedules |
+| --- | --- |
+| Before | 297 |
+| Revoke when the log is found again | 39. The completion of the successor ended the call before the viewer had read on. |
+| Revoke when the consumer takes the start | 6. A finished viewer passed only the late rest, up to the old head. |
+| Not for a finished viewer, unless it has the log's end | 5 in 80,000. In the three that were traced, the log was the announced one and another log had completed the call. That is no takeover, so the check omits it. |
+
+A relay that was overloaded refused a revocation, which is therefore repeated. The limit for a client's own queries at first also applied to those that a publisher receives, which shared IDs from the 17th viewer on.
+
+## Result and cost
+
+One soak with many takeovers, of 110 s and 620 calls of `Shutdown`, had one report, against 49 in 1,401 calls before. Its viewer had returned, and was cancelled by the harness 70 ms later, before it had all frames.
+
+`Shutdown` failed there 3 times although the viewers got every frame in the end. In two of them, a viewer was still stopped when the call returned, or the publisher was cut off and its answer to a notice was probably lost. The third was not traced.
+The simulation counts such errors together with those of small caches: 17 before, and 24 after, in 5,600 schedules. The frame path is unchanged.
+
+Plain subscribers, viewers of 0.4 and those behind an adapter send no notice, so the earlier inference remains for them.
