@@ -82,6 +82,8 @@ type Preferences struct {
 	MaxLatency time.Duration
 	Priority   uint8 // Higher goes first.
 	IsOrdered  bool  // The oldest group always goes first. Otherwise the newest does during congestion.
+	// IsFarBehind means that a viewer needs groups of an ordered log that may have expired upstream. MaxLatency is then 0.
+	IsFarBehind bool
 }
 
 // Request opens a subscription, or adds ranges to it and replaces its Publication and Preferences.

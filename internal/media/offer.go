@@ -67,7 +67,10 @@ func (r *replica) needsPublisher() bool {
 	isLeaving := isLocation && r.node.isDraining
 	mayResume := isLocation && r.node.now < r.departure.lingerEnd && (r.departure.isInterrupted || isLeaving)
 	evicted := r.subtractKnown(o.ranges)
-	needsEvicted := func(d *reader) bool { return len(d.pending.Intersect(evicted)) > 0 }
+	hasExpiredStart := !o.ranges.Contains(Position{Group: r.header.FirstGroup})
+	needsEvicted := func(d *reader) bool {
+		return len(d.pending.Intersect(evicted)) > 0 || hasExpiredStart && d.isFarBehind()
+	}
 	switch {
 	case len(r.readers) == 0 && !mayResume:
 		return false
@@ -94,7 +97,21 @@ func (r *replica) isTrimmed() bool {
 // needsAllRecords reports whether d skips nothing of an ended log, and lacks records or has readers that do.
 // Version 0.4 reports none, and keeps its subscription for a slow consumer although it has every record.
 func (d *reader) needsAllRecords() bool {
-	return d.preferences.MaxLatency == 0 && (len(d.pending) > 0 || d.hasReported)
+	return d.preferences.MaxLatency == 0 && (len(d.pending) > 0 || d.hasReported || d.preferences.IsFarBehind)
+}
+
+// isFarBehind reports whether d or its neighbor needs a group of an ordered log that may have expired at the writer.
+// No node guarantees such a group, so only the publisher's presence lets it learn of a loss.
+func (d *reader) isFarBehind() bool {
+	r := d.replica
+	if !r.header.Properties.IsOrdered || d.preferences.MaxLatency > 0 || len(d.pending) == 0 && !d.preferences.IsFarBehind {
+		return false
+	}
+	if d.preferences.IsFarBehind || len(r.subtractKnown(d.pending.Intersect(r.evicted))) > 0 {
+		return true
+	}
+	next := r.findNextGroup(d.pending[0].Start.Group)
+	return next != nil && min(r.node.now, r.endTime)-next.firstTime >= farBehindAge
 }
 
 // isReadingEndedLog reports whether d needs all records of an ended log, and has made progress after since. It is false

@@ -228,11 +228,31 @@ func TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups(t *tes
 	h.viewer.link.remote.holdsRecords = false
 	h.advanceAndExit(2 * RetryInterval)
 	require.Less(t, h.viewer.getReception().objectCount, 4+handoverObjectCount)
-	var violation error
-	if h.publisher.GetResult() == ResultComplete {
-		violation = errors.New("the result of the writer is complete, although its viewer has lost expired groups")
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.Equal(t, ResultMissing, h.publisher.GetResult())
+}
+
+func TestViewerThatIsFarBehindOnAnOrderedLogDelaysThePublisherUntilItCatchesUp(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
+		if !h.publisher.header.Properties.IsOrdered {
+			return
+		}
+		h.publisher.writeGroups(2, handoverObjectBytes)
+		h.advanceTime(Retention + 2*steadyReviewInterval)
+		h.writeTrack()
+		require.Equal(h, ResultPending, h.publisher.GetResult())
+		h.sendSlowly(sender, 4*testStep)
+		h.advanceAndExit(RetryInterval)
+		require.Equal(h, makeReception(4+handoverObjectCount, ResultComplete), h.viewer.getReception())
+		require.Equal(h, ResultComplete, h.publisher.GetResult())
+	})
+}
+
+func TestViewerThatKeepsUpWithALongOrderedLogDelaysNoPublisher(t *testing.T) {
+	h := newHandover(t, 2, true, Preferences{})
+	h.publisher.writeGroups(int(2*Retention/testStep), 1)
+	h.viewer.link.remote.holdsRecords = true
+	h.writeTrack()
+	require.Equal(t, ResultComplete, h.publisher.GetResult())
 }
 
 func TestSubscriberThatHasTakenATrimmedLogAndReportsNothingDoesNotFailThePublisher(t *testing.T) {

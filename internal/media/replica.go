@@ -292,12 +292,13 @@ func (r *replica) combinePreferences() Preferences {
 		combined.Priority = max(combined.Priority, d.preferences.Priority)
 		combined.MaxLatency = max(combined.MaxLatency, d.preferences.MaxLatency)
 		combined.IsOrdered = combined.IsOrdered && d.preferences.IsOrdered
+		combined.IsFarBehind = combined.IsFarBehind || d.isFarBehind()
 		canSkip = canSkip && d.preferences.MaxLatency > 0
 	}
 	if !canSkip {
 		combined.MaxLatency = 0
 	}
-	if r.node.isRelay() && (hasEndedLog && !slices.ContainsFunc(r.readers, (*reader).needsAllRecords) || r.isBackfillOptional()) {
+	if r.node.isRelay() && !combined.IsFarBehind && (hasEndedLog && !slices.ContainsFunc(r.readers, (*reader).needsAllRecords) || r.isBackfillOptional()) {
 		combined.MaxLatency = nominalMaxLatency
 	}
 	return combined

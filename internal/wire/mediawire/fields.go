@@ -1,6 +1,7 @@
 package mediawire
 
 import (
+	"time"
 	"unicode/utf8"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -66,13 +67,21 @@ func (r *reader) readRanges() (ranges media.RangeSet) {
 	return ranges
 }
 
+// farBehindLatency is the maximum latency that stands for Preferences.IsFarBehind. Version 0.4 skips nothing for it.
+const farBehindLatency = 2 * time.Hour
+
 func appendPreferences(buffer []byte, preferences media.Preferences) []byte {
+	if preferences.IsFarBehind {
+		preferences.MaxLatency = farBehindLatency
+	}
 	return appendNumbers(buffer, encodeDuration(preferences.MaxLatency), uint64(preferences.Priority), encodeFlags(preferences.IsOrdered))
 }
 
 func (r *reader) readPreferences() media.Preferences {
 	preferences := media.Preferences{MaxLatency: r.readDuration("max latency"), Priority: r.readPriority()}
-	r.readFlags(&preferences.IsOrdered)
+	if r.readFlags(&preferences.IsOrdered); preferences.MaxLatency == farBehindLatency {
+		preferences.MaxLatency, preferences.IsFarBehind = 0, true
+	}
 	return preferences
 }
 

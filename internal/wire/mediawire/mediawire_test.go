@@ -57,6 +57,9 @@ var (
 			Subscription: 1, Log: 300, Track: track, Publication: publication, Ranges: ranges,
 			Preferences: media.Preferences{MaxLatency: time.Millisecond, Priority: 255, IsOrdered: true},
 		},
+		"04 01 ac02" + trackVector + "0906" + rangesVector + "8090 9de9 1a 00 00": media.Request{
+			Subscription: 1, Log: 300, Track: track, Publication: publication, Ranges: ranges, Preferences: media.Preferences{IsFarBehind: true},
+		},
 		"02 02 05 07" + logInfoVector: media.Answer{Query: 2, Subscription: 5, StartGroup: 7, Log: logInfo},
 		"03 02 0d 00":                 media.Refusal{Query: 2, Code: 13},
 		"05 01 e807 0803 01":          media.Cancel{Subscription: 1, Linger: time.Millisecond, Head: position, IsDisplaced: true},
@@ -127,6 +130,9 @@ func TestEveryFieldOfEveryMessageIsEncoded(t *testing.T) {
 	for _, message := range messageVectors {
 		expected := reflect.New(reflect.TypeOf(message)).Elem()
 		setAllFields(expected)
+		if request, isRequest := expected.Addr().Interface().(*media.Request); isRequest {
+			request.Preferences.IsFarBehind = false // It excludes a maximum latency, and has a vector of its own.
+		}
 		actual, _, err := ParseMessage(AppendMessage(nil, expected.Interface()))
 		require.NoError(t, err)
 		assert.Equal(t, expected.Interface(), actual)
