@@ -60,7 +60,7 @@ func (r *replica) trimCache(maxBytes int) {
 
 // trimEntry evicts the record of evicted because of a limit.
 func (r *replica) trimEntry(evicted Range) {
-	r.trimmedEnd = getLater(r.trimmedEnd, evicted.End)
+	r.trimmedEnd, r.trimTime = getLater(r.trimmedEnd, evicted.End), r.node.now
 	r.evictEntry(evicted.Start)
 }
 

@@ -89,9 +89,13 @@ func (r *replica) awaitsResumption() bool {
 	return mayResume && r.offer != nil && !r.offer.isAcknowledged && r.header.Properties.IsOrdered && r.node.isOriginOf(r.getLocation()) && r.isTrimmed()
 }
 
-// isTrimmed reports whether a limit has evicted any offered record.
+// isTrimmed reports whether a limit has evicted any offered record, or recently one of an ordered log that its publisher has evicted too.
 func (r *replica) isTrimmed() bool {
-	return r.subtractKnown(r.offer.ranges).Overlaps(Range{End: r.trimmedEnd})
+	due := r.offer.ranges
+	if r.header.Properties.IsOrdered && r.trimTime > r.endTime-Retention {
+		due = RangeSet{{Position{Group: r.header.FirstGroup}, Infinity}}
+	}
+	return r.subtractKnown(due).Overlaps(Range{End: r.trimmedEnd})
 }
 
 // needsAllRecords reports whether d skips nothing of an ended log, and lacks records or has readers that do.

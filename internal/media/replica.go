@@ -28,10 +28,11 @@ type replica struct {
 	isStopped     bool        // It is known to have ended with EndStopped.
 	answerTime    timing.Time // When the upstream last stated the head.
 	useTime       timing.Time
-	evicted       RangeSet // Positions that were stored here. It may include others.
-	capacityBytes int      // The limit that last caused an eviction.
-	trimmedEnd    Position // Follows all positions that a limit has evicted.
-	pinnedBytes   int      // Its part of Node.pinnedBytes. While it is not 0, nothing is evicted.
+	evicted       RangeSet    // Positions that were stored here. It may include others.
+	capacityBytes int         // The limit that last caused an eviction.
+	trimmedEnd    Position    // Follows all positions that a limit has evicted.
+	trimTime      timing.Time // When a limit last did so.
+	pinnedBytes   int         // Its part of Node.pinnedBytes. While it is not 0, nothing is evicted.
 	// reportTime is when the progress of its readers was last reported upstream.
 	reportTime timing.Time
 

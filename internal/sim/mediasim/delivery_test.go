@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaymesh/relaymesh/internal/media"
 )
 
@@ -48,6 +50,13 @@ func (v *viewer) wasDisplacedFrom(l *writtenLog, o *observation, lacked []writte
 var evictionSetup = setup{
 	classes:    []class{{name: "evictions", hasMemoryLimits: true, hasSlowViewers: true, losesCopies: true, checksConfirmations: true}},
 	newRouting: newModelRouting,
+}
+
+// In the first, the publisher and its origin have both evicted the start of the log. In the second, a viewer is far behind.
+func TestRecordedSchedulesWithEvictions(t *testing.T) {
+	for _, seed := range []uint64{420232, 426256} {
+		assert.Empty(t, evictionSetup.runSeed(seed).violations, "seed %d", seed)
+	}
 }
 
 func TestSchedulesWithEvictionsConfirmNoLostObject(t *testing.T) {
