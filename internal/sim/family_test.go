@@ -21,6 +21,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"origin-restart":     generateOriginRestart,
 	"late-end":           generateLateEnd,
 	"lost-end":           generateLostEnd,
+	"aborted-takeover":   generateAbortedTakeover,
 	"bulk-reroute":       generateBulkReroute,
 	"slow-standby":       generateSlowStandby,
 	"standby-drain":      generateStandbyDrain,

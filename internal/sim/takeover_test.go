@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The new publication's route moves between the two paths more often than a takeover could complete on either.
@@ -19,4 +23,27 @@ func TestReroutesDoNotPostponeATakeover(t *testing.T) {
 			require.Less(o, o.getTransitions("N", "x")[1], 12*time.Second, "the end; the checker judges the gap that follows")
 		})
 	}
+}
+
+func TestTakeoverStartsNoEndedPublicationOfAStoppedOrigin(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, findFirstFailure(generateAbortedTakeover, 1500))
+}
+
+// The origin stops so shortly before the standby's timeout that its stamps are not yet overdue.
+func TestTakeoverStartsNoEndedPublicationOfAnOriginThatHasJustStopped(t *testing.T) {
+	t.Parallel()
+	generate := func(seed uint64) Schedule {
+		return buildAbortedTakeover(seed, 2500*time.Millisecond, 2800*time.Millisecond)
+	}
+	const seedCount = 2500
+	summary := runBatch(generate, seedCount, seedCount)
+	seeds := slices.Concat(summary.conditionalSeeds[delayedEndCondition], summary.failingSeeds[KindPublication])
+	delete(summary.failingSeeds, KindPublication)
+	require.Empty(t, summary.failingSeeds)
+	var violation error
+	if len(seeds) > 0 {
+		violation = fmt.Errorf("the seeds %v start a publication after its client has ended it", seeds)
+	}
+	testsupport.ExpectFailure(t, violation)
 }

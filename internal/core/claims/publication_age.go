@@ -66,3 +66,13 @@ func (p *Publication) HasBecomeReachable() bool {
 
 // IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
 func (p *Publication) IsReachable() bool { return p.IsRouted() && p.origin.tree.IsReachable() }
+
+// maxStampGap allows for the loss of one expedited stamp.
+const maxStampGap = 2*timing.Tick + timing.Resolution
+
+// IsOriginStalled reports whether the origin's stamps have stopped, although this relay has the CPU time to receive them.
+func (p *Publication) IsOriginStalled() bool {
+	t := p.origin.table
+	return p.HasUniqueID() && !p.IsLocal() && !t.isLate &&
+		!slices.ContainsFunc(p.origin.sets, func(set *lease.Set) bool { return t.clock.GetWaitDuration(set.GetRenewedAt()) <= maxStampGap })
+}

@@ -3,7 +3,6 @@ package publisher
 import (
 	"slices"
 
-	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 )
@@ -32,13 +31,13 @@ func (r *Registry) HandleContention(id uint64, until timing.Time) {
 	}
 }
 
-// canRepeatRequest is false if the session's evidence is late already, if its listings would be long, or if other gates need its streams.
+// canRepeatRequest is false if the session's answers have been late, if its listings would be long, or if other gates need its streams.
 func (s *Session) canRepeatRequest() bool {
-	isTimely := s.pinged.state == lease.Live && s.pinged.heardAt != timing.Never && s.registry.clock.Now >= s.repeatsFrom
+	isTimely := s.pinged.heardAt != timing.Never && s.registry.clock.Now >= s.repeatsFrom
 	return isTimely && (s.config.HasEcho || len(s.publications) <= maxRelistedCount) && len(s.open) < MaxOpenRequests/2 && !slices.ContainsFunc(s.open, isUnsent)
 }
 
-// repeatRequest runs at each tick, before the stamp. No stamp exceeds the time of the last tick, so this request covers all until the next.
+// repeatRequest runs at each tick, before the stamp, and before a late session recovers. No stamp exceeds the time of the last tick, so this request covers all until the next.
 func (s *Session) repeatRequest() {
 	clock := s.registry.clock
 	if clock.Now >= s.contestedUntil || clock.Now >= s.changedUntil && !s.registry.table.IsStampAwaited() || !s.canRepeatRequest() || mutation.IsActive(mutation.Confirmation) {

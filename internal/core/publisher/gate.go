@@ -33,6 +33,7 @@ type outages struct {
 	// resumedAt is the end of the last gap of timing.FreshAge, and gatedAt that of the last one in which the session had names.
 	resumedAt, gatedAt timing.Time
 	minPingedAt        timing.Time // Earlier pings do not count.
+	firstPingAt        timing.Time // The latest time for the first ping. Only a session that has names gets pings.
 	promptAt           timing.Time // The last answer to a ping that was younger than congestedAge.
 }
 

@@ -334,3 +334,15 @@ func TestOnsetOfCongestionEndsNoName(t *testing.T) {
 		require.Empty(t, c.events)
 	})
 }
+
+func TestWaitForTheFirstPingAnswerIsNoOutage(t *testing.T) {
+	c := newClient(t, true)
+	c.endNames("kept", "ended")
+	c.advanceTime(2*timing.Retention - c.mesh.Now%timing.Tick)
+	c.startNames("new")
+	c.advanceTime(timing.Tick)
+	c.roundTrip, c.prefixes = 3*timing.Tick, nil
+	c.runOutage(3 * timing.Tick) // The first ping leaves at the next tick.
+	c.advanceTime(timing.Lease)
+	require.Empty(t, c.prefixes)
+}

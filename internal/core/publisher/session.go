@@ -89,7 +89,7 @@ type tableState struct {
 func (r *Registry) OpenSession(config SessionConfig) *Session {
 	return &Session{
 		registry: r, config: config, inputAt: config.RequestedAt, pinged: evidence{heardAt: timing.Never, state: lease.Live},
-		outages:  outages{resumedAt: timing.Never, gatedAt: timing.Never, minPingedAt: timing.Never},
+		outages:  outages{resumedAt: timing.Never, gatedAt: timing.Never, minPingedAt: timing.Never, firstPingAt: timing.Never},
 		requests: requests{echoedAt: config.RequestedAt, listedAt: timing.Never},
 	}
 }

@@ -320,3 +320,28 @@ func TestStandbyDoesNotStartBetweenAnEndAndTheClaimOfItsSuccessor(t *testing.T) 
 	require.Equal(t, origin.FindAnnounced("x").ID, edge.FindAnnounced("x").ID)
 	require.Equal(t, startCount+1, edge.Announcer.GetStatistics().StartCount)
 }
+
+// The edge ends the name at once, because its own publisher is silent. The origin has no gate until it hears its slow client in time again.
+func TestPingThatEndsTheLagOfASlowSessionPassesNoGate(t *testing.T) {
+	for recoveryDelay := timing.Tick; recoveryDelay <= time.Second; recoveryDelay += timing.Tick {
+		for startDelay := time.Second; startDelay <= 2*time.Second; startDelay += timing.Tick {
+			runClients(t, func(t *testing.T, c *scriptedClient) {
+				c.setPathDelay(200 * time.Millisecond)
+				previous := c.edge.AddPublisher()
+				previous.Publish("contested")
+				c.roundTrip = time.Second
+				c.advanceTime(timing.Lease)
+				previous.IsSilent, c.events = true, nil
+				c.advanceTime(startDelay)
+				c.startNames("contested")
+				c.advanceTime(timing.Tick)
+				c.endNames("contested")
+				c.blockAnnouncements(recoveryDelay)
+				c.roundTrip = 0
+				c.blockAnnouncements(1500 * time.Millisecond)
+				c.advanceTime(timing.Lease)
+				require.Equal(t, []string{"-contested"}, c.events, "startDelay %v, recoveryDelay %v", startDelay, recoveryDelay)
+			})
+		}
+	}
+}
