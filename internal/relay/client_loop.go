@@ -47,7 +47,7 @@ type loopEvent struct {
 func (r *Relay) startClientLoops() {
 	for _, eventLoop := range r.socketLoops {
 		l := &clientLoop{relay: r}
-		l.wake, l.pings.isPolledByCore = eventLoop.AddHandler(l.runRound), eventLoop == r.peerEndpoint.Loop
+		l.wake, l.pings.isPolledByCore = eventLoop.AddUrgentHandler(l.runRound), eventLoop == r.peerEndpoint.Loop
 		r.clientLoops = append(r.clientLoops, l)
 	}
 }

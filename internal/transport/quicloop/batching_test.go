@@ -65,8 +65,19 @@ func runBatchingTest(t *testing.T, runTest func(*batchingFixture)) {
 	})
 }
 
+func (f *batchingFixture) encodeTime() []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(time.Since(f.startTime)))
+}
+
+func (f *batchingFixture) takeMaxDelay() (maxDelay time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maxDelay, f.maxDelay = f.maxDelay, 0
+	return maxDelay
+}
+
 func (f *batchingFixture) writeTime() {
-	_, err := f.output.Write(binary.BigEndian.AppendUint64(nil, uint64(time.Since(f.startTime))))
+	_, err := f.output.Write(f.encodeTime())
 	require.NoError(f.t, err)
 }
 
@@ -81,18 +92,14 @@ func (f *batchingFixture) readTimes(input transport.PolledStream) {
 func (f *batchingFixture) measureSecond(schedulingDelay, period time.Duration) (wakeUpCount int, maxDelay time.Duration) {
 	for range 2 {
 		f.socket.runLocked(func() { f.socket.schedulingDelay, f.socket.wakeUpCount = schedulingDelay, 0 })
-		f.mutex.Lock()
-		f.maxDelay = 0
-		f.mutex.Unlock()
+		f.takeMaxDelay()
 		for range time.Second / period {
 			f.writeTime()
 			time.Sleep(period)
 		}
 	}
 	f.socket.runLocked(func() { wakeUpCount = f.socket.wakeUpCount })
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return wakeUpCount, f.maxDelay
+	return wakeUpCount, f.takeMaxDelay()
 }
 
 const sharedHostDelay = 2 * time.Millisecond
@@ -115,6 +122,28 @@ func TestLoopBatchesWakeUpsOnlyWhileAllowedAndWaitingForACore(t *testing.T) {
 		f.isBatchingAllowed.Store(false)
 		_, maxDelay = f.measureSecond(sharedHostDelay, period)
 		require.LessOrEqual(t, maxDelay, pathDelay+sharedHostDelay, "the permission has expired")
+	})
+}
+
+func TestUrgentOutputLeavesBeforeALaterHandlerRuns(t *testing.T) {
+	runBatchingTest(t, func(f *batchingFixture) {
+		loop := f.sender.loop
+		output := f.sender.QueueStream(f.output, 0, nil)
+		var wakeBulkHandler atomic.Value
+		wake := loop.AddUrgentHandler(func() time.Time {
+			require.NoError(t, output.Queue(f.encodeTime()))
+			wakeBulkHandler.Load().(func())()
+			return time.Time{}
+		})
+		wakeBulkHandler.Store(loop.AddHandler(func() time.Time {
+			time.Sleep(25 * time.Millisecond) // A full round of media.
+			return time.Time{}
+		}))
+		time.Sleep(time.Second)
+		f.takeMaxDelay()
+		wake()
+		time.Sleep(time.Second)
+		require.Equal(t, pathDelay, f.takeMaxDelay())
 	})
 }
 
