@@ -23,6 +23,8 @@ const (
 	maxDelaySample = 2 * time.Millisecond
 	// fullBatchCount datagrams cost much more than their wake-up, so the loop waits for no more.
 	fullBatchCount = 32
+	// joinedDatagramBytes that the kernel has joined cost as much as a lone datagram. A full batch then fits a socket buffer of the default size.
+	joinedDatagramBytes = 4 << 10
 	// delaySampleInterval is the period of the timer that measures the scheduling delay while the sockets are not muted.
 	delaySampleInterval = 4 * time.Millisecond
 )
@@ -42,6 +44,11 @@ type batching struct {
 	// arrivalGap is the smoothed time between two datagrams.
 	arrivalGap time.Duration
 }
+
+func (b *batching) countMessage(byteCount int) { b.datagramCount += 1 + byteCount/joinedDatagramBytes }
+
+// hasWaitedMuted reports whether the current iteration ends a wait with muted sockets.
+func (b *batching) hasWaitedMuted() bool { return b.interval > 0 && b.timerDeadline != quic.Never }
 
 // recordInput follows the input of an iteration that began at startTime.
 func (b *batching) recordInput(startTime time.Duration) {

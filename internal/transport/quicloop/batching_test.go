@@ -11,13 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
 // batchingFixture sends the times of its writes to a loop on a shared host.
 type batchingFixture struct {
 	t                 *testing.T
 	startTime         time.Time
-	socket            *hostSocket // The receiver's.
+	socket            *hostSocket // The receiver's, like loop.
+	loop              *Loop
 	sender            *Conn
 	output            transport.SendStream
 	isBatchingAllowed atomic.Bool
@@ -36,10 +38,10 @@ func runBatchingTest(t *testing.T, runTest func(*batchingFixture)) {
 			return e
 		}
 		f.socket, _ = newHostSockets()
-		loop := addEndpoint(f.socket).loop
-		go loop.RunLoop(func() time.Time {
+		f.loop = addEndpoint(f.socket).loop
+		go f.loop.RunLoop(func() time.Time {
 			if f.isBatchingAllowed.Load() {
-				loop.AllowBatching(100 * time.Millisecond)
+				f.loop.AllowBatching(100 * time.Millisecond)
 			}
 			return time.Time{}
 		})
@@ -145,6 +147,36 @@ func TestUrgentOutputLeavesBeforeALaterHandlerRuns(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, pathDelay, f.takeMaxDelay())
 	})
+}
+
+// A handler may have postponed a timeout to the next batch, and applies it whenever it runs.
+func TestHandlerThatIsWokenBetweenBatchesFollowsAllInput(t *testing.T) {
+	runBatchingTest(t, func(f *batchingFixture) {
+		var unreadCount atomic.Int64
+		wake := f.loop.AddHandler(func() time.Time {
+			f.socket.runLocked(func() { unreadCount.Add(int64(len(f.socket.queue))) })
+			return time.Time{}
+		})
+		f.isBatchingAllowed.Store(true)
+		f.measureSecond(sharedHostDelay, 3*time.Millisecond)
+		for range 10 {
+			f.writeTime()
+			time.Sleep(2 * pathDelay)
+			wake()
+			time.Sleep(2 * sharedHostDelay)
+		}
+		require.Zero(t, unreadCount.Load())
+	})
+}
+
+func TestBatchOfJoinedDatagramsFitsADefaultSocketBuffer(t *testing.T) {
+	const messageBytes, period, defaultBufferBytes = 60_000, time.Millisecond, 208 << 10
+	b := batching{allowedUntil: quic.Never, schedulingDelay: maxDelaySample, timerDeadline: quic.Never}
+	for now := period; now < time.Second; now += period {
+		b.countMessage(messageBytes)
+		b.recordInput(now)
+	}
+	require.Less(t, int(b.interval/period)*messageBytes, defaultBufferBytes)
 }
 
 func TestLoopWaitsForNoMoreThanAFullBatch(t *testing.T) {

@@ -111,11 +111,17 @@ func (s *hostSocket) Interrupt() {
 	}
 }
 
+// HasWoken is that of a socket other than the loop's first, which an interrupt does not wake.
+func (s *hostSocket) HasWoken() (hasWoken bool) {
+	s.runLocked(func() { hasWoken = !s.isMuted })
+	return hasWoken
+}
+
 func (s *hostSocket) SetTimestamping(isEnabled bool) {
 	s.runLocked(func() { s.hasTimestamps = isEnabled })
 }
+
 func (s *hostSocket) RunIteration()                  { s.Interrupt() }
-func (*hostSocket) HasWoken() bool                   { return true }
 func (*hostSocket) SeparateRoutineInput(uint32) bool { return false }
 func (*hostSocket) EnableMuting() bool               { return true }
 func (*hostSocket) Close() error                     { return nil }
