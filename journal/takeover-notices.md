@@ -42,6 +42,7 @@ A relay that was overloaded refused a revocation, which is therefore repeated. T
 One soak with many takeovers, of 110 s and 620 calls of `Shutdown`, had one report, against 49 in 1,401 calls before. Its viewer had returned, and was cancelled by the harness 70 ms later, before it had all frames.
 
 `Shutdown` failed there 3 times although the viewers got every frame in the end. In two of them, a viewer was still stopped when the call returned, or the publisher was cut off and its answer to a notice was probably lost. The third was not traced.
-The simulation counts such errors together with those of small caches: 17 before, and 24 after, in 5,600 schedules. The frame path is unchanged.
+The simulation counts such errors together with those of small caches: 17 before, and 24 after, in 5,600 schedules. With 0.3 on half of the links they rose from 81 to 186 in 20,000 schedules, on other seeds and together with the longer wait for an assumed head.
+One cause is a notice that crosses only current relays, and a revocation that meets an adapter. Letting any resumption from 0.3 revoke it would bring the false confirmations back. The frame path is unchanged.
 
 Plain subscribers, viewers of 0.4 and those behind an adapter send no notice, so the earlier inference remains for them.

@@ -221,15 +221,18 @@ func TestSchedulesOnAdapters(t *testing.T) {
 	runSchedules(t, setup{classes: adapterClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 600)
 }
 
-func TestSchedulesOnDeliveryReports(t *testing.T) {
-	reportClasses := []class{makeAdapterClass("report", dialectReport)}
-	runSchedules(t, setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 1000)
+func makeReportSetup(t *testing.T) setup {
+	return setup{classes: []class{makeAdapterClass("report", dialectReport)}, newRouting: func(w *world) routing { return newRealRouting(t, w) }}
 }
 
-// Each seed had a silent loss or a false error at a start, a move or a takeover.
+func TestSchedulesOnDeliveryReports(t *testing.T) {
+	runSchedules(t, makeReportSetup(t), 1000)
+}
+
+// Each seed had a silent loss, a false error or a hang at a start, a move or a takeover.
 func TestRecordedSchedulesOnDeliveryReports(t *testing.T) {
-	s := setup{classes: []class{makeAdapterClass("report", dialectReport)}, newRouting: func(w *world) routing { return newRealRouting(t, w) }}
-	for _, seed := range []uint64{3691, 101450, 102767, 103021, 105131, 105884, 109915, 111041, 111369, 113936, 7003334, 7004224, 7005444, 7009634} {
+	s := makeReportSetup(t)
+	for _, seed := range []uint64{3691, 101450, 102767, 103021, 105131, 105884, 109915, 111041, 111369, 113936, 7003334, 7004224, 7005444, 7009634, 820002352} {
 		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 const violationFalseConfirmation violationKind = "false confirmation"
 
+const needlessErrorCount = "writer missing although no viewer lacks an object"
+
 // checkConfirmations compares the result of each writer with what the viewers that have stayed have of its log.
 func (w *world) checkConfirmations() {
 	for _, l := range w.logs {
@@ -31,7 +33,7 @@ func (w *world) checkConfirmations() {
 			isDropped = isDropped || needsAll && slices.ContainsFunc(lacked, func(written writtenObject) bool { return o.lost.Contains(written.position) })
 		}
 		if l.result == media.ResultMissing && !isLacked {
-			w.report.counts["writer missing although no viewer lacks an object"]++
+			w.report.counts[needlessErrorCount]++
 		}
 		if w.class.checksConfirmations {
 			w.checkProperty(l.result != media.ResultComplete || !isDropped, violationFalseConfirmation, "a viewer has lost an object of a confirmed log")

@@ -28,3 +28,24 @@ func TestAssumedEndOfAMovedLogHidesNoObject(t *testing.T) {
 func TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing(t *testing.T) {
 	expectViolation(t, evictionSetup, 425424, violationFalseConfirmation)
 }
+
+// The viewer has taken a move for a takeover, so the writer ignores its notice. A relay then refuses its query for the moved log.
+func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
+	expectViolation(t, setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}, 830118652, violationFalseConfirmation)
+}
+
+// The viewer's notice has reached the writer over records, and no adapter passes its revocation.
+func TestFailbackThroughThePreviousReleaseRevokesATakeover(t *testing.T) {
+	outcome := makeReportSetup(t).runSeed(39)
+	require.Empty(t, outcome.violations)
+	var violation error
+	if outcome.counts[needlessErrorCount] > 0 {
+		violation = errors.New("the result of a writer is missing, although its viewers have every object")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// The last group is lacking before a departure whose position an adapter has assumed.
+func TestAssumedDepartureHidesNoObject(t *testing.T) {
+	expectViolation(t, makeReportSetup(t), 820011005, violationSilentLoss)
+}
