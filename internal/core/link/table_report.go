@@ -1,9 +1,14 @@
 package link
 
 import (
+	"time"
+
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
+
+// releaseStartupDuration is the uptime by which a relay of 7e914c8 has the live sets of its own peers. It waits 2 s for their links.
+const releaseStartupDuration = 3 * time.Second
 
 // tableReports are what both sides have said about their tables.
 type tableReports struct {
@@ -66,7 +71,9 @@ func (l *Link) handleTableReport(frame *control.Frame) {
 		if l.firstFrameSentAt == 0 {
 			l.firstFrameSentAt = frame.SentAt
 		} else if frame.SentAt-l.firstFrameSentAt >= timing.Tick+l.config.Transport.GetMinRoundTrip() {
-			report = control.TableComplete
+			if report = control.TableComplete; frame.SentAt < releaseStartupDuration {
+				report = control.TableAwaited
+			}
 		}
 	}
 	if report == control.TableUnreported || report == l.peerReport {

@@ -1,12 +1,12 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The gateway links to the edge first, and to the origin 1.5 s later.
@@ -19,9 +19,5 @@ func TestTableIsNotCompleteBehindAReleaseThatHasJustStarted(t *testing.T) {
 	m.AdvanceTime(1500 * time.Millisecond)
 	m.AddLink(0, 1, true).BytesPerSecond = 50_000
 	m.AdvanceUntil(time.Minute, "the edge has the table", edge.HasTable)
-	var violation error
-	if count := edge.CountAnnounced(); count < nameCount {
-		violation = fmt.Errorf("the edge reports the table with %d of %d names", count, nameCount)
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.Equal(t, nameCount, edge.CountAnnounced())
 }
