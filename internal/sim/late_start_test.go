@@ -88,6 +88,12 @@ func TestShortCutAfterAnotherFaultCausesNoFalseEnd(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "recorded/overlapping-faults", 2000))
 }
 
+// The first stamp from the detour is less than a tick newer than the last one of the broken route.
+func TestSmallGainFromADetourOutlastsASecondCut(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, findFailingSeed(t, "recorded/passing/second-cut-70011883", 500))
+}
+
 // Without frames between the heartbeats, 14 of 100 seeds fail.
 func TestShortCutBehindTheReleaseRarelyCausesAFalseEnd(t *testing.T) {
 	const seedCount, maxFailureCount = 100, 5
