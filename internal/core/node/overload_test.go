@@ -129,3 +129,33 @@ func TestOverloadAlonePausesNoAnnounceInput(t *testing.T) {
 	require.True(t, r.IsOverloaded())
 	require.Empty(t, input.PeekAnnounce())
 }
+
+func TestUrgentOutputPrecedesABacklogInEverySecondRound(t *testing.T) {
+	backlog := bytes.Repeat(v1.AppendAnnounce(nil, false, []byte("never/announced"), nil), 100_000)
+	m, names := nodetest.NewMesh(t, 3), nodetest.GenerateNames(0, 2)
+	r, origin, input := m.Relays[0], m.Relays[2], m.AddLink(0, 1, true)
+	originInput := m.AddLink(0, 2, false)
+	origin.Publish(names...)
+	m.AdvanceTime(time.Second + 2*nodetest.Step)
+	// runRound reports whether the round has read announce input.
+	runRound := func() bool {
+		unreadBytes := len(input.PeekAnnounce())
+		require.Equal(t, m.Now, r.Run())
+		return len(input.PeekAnnounce()) < unreadBytes
+	}
+	input.ReceiveAnnounce(backlog)
+	require.True(t, runRound())
+
+	for index, name := range names {
+		require.True(t, origin.Session.Unpublish([]byte(name)))
+		origin.Run()
+		originInput.DeliverInput()
+		require.Equal(t, index == 1, runRound(), "end %d", index)
+		require.Nil(t, r.FindAnnounced(name))
+	}
+
+	m.Now = r.GetNextTick()
+	r.Advance(m.Now)
+	require.False(t, runRound(), "the round of a tick")
+	require.True(t, runRound())
+}

@@ -116,8 +116,8 @@ func (e *Endpoint) ReceiveAnnounce(data []byte) {
 // ReceiveMessage passes a whole message to the link.
 func (e *Endpoint) ReceiveMessage(data []byte) { e.Link.HandleMessage(data) }
 
-// deliverInput reports whether a packet has arrived. Those sent during a cut arrive after it.
-func (e *Endpoint) deliverInput() (hasInput bool) {
+// DeliverInput passes the due packets to the link, and reports whether a packet has arrived. Those sent during a cut arrive after it.
+func (e *Endpoint) DeliverInput() (hasInput bool) {
 	for !e.Remote.IsCut && len(e.inFlight) > 0 && e.inFlight[0].arrivalAt <= e.relay.mesh.Now {
 		arrived := e.inFlight[0]
 		e.inFlight, hasInput = e.inFlight[1:], true

@@ -126,7 +126,7 @@ func (m *Mesh) RunUntilIdle() {
 		}
 		for _, r := range m.Relays {
 			for _, e := range r.endpoints {
-				isBusy = e.deliverInput() || isBusy
+				isBusy = e.DeliverInput() || isBusy
 			}
 		}
 	}
