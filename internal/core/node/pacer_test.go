@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,11 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
+
+// maxSlowedNameCount bounds the result of measureLateTransfer at a relay that pauses.
+const maxSlowedNameCount = 3000
 
 // measureLateTransfer returns how many names of a large table the last relay applies in 2 s, if each of its ticks is 40 ms late.
 func measureLateTransfer(m *nodetest.Mesh) (nameCount int) {
@@ -20,7 +25,6 @@ func measureLateTransfer(m *nodetest.Mesh) (nameCount int) {
 }
 
 func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
-	const maxSlowedNameCount = 3000
 	for name, test := range map[string]struct {
 		prepareMesh func(origin, other, edge *nodetest.Relay)
 		isSlowed    bool
@@ -89,18 +93,49 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 	require.Positive(t, nearCount)
 }
 
-func TestRelayThatHasBeenLateSlowsBulkWorkBeforeAPartitionExpires(t *testing.T) {
-	for lateness, isSlowed := range map[time.Duration]bool{0: false, 50 * time.Millisecond: true} {
-		m := nodetest.NewPath(t, 3, true)
-		origin, edge, lost := m.Relays[0], m.Relays[1], m.Relays[2]
-		lost.Publish(nodetest.GenerateNames(0, 5000)...)
-		runLateTicks(m, lateness, time.Second)
-		lost.GetEndpoint(edge).Disconnect()
-		m.AdvanceTime(timing.FreshAge)
-		origin.Publish(nodetest.GenerateNames(5000, 5000)...)
-		require.Equal(t, isSlowed, edge.CountAnnounced() < 10_000, "lateness %v", lateness)
-		m.AdvanceTime(4 * time.Second)
-		require.EqualValues(t, 10_000, edge.Announcer.GetStatistics().StartCount)
+func TestPauseBeforeAPartitionExpires(t *testing.T) {
+	const nameCount, startCount = 5000, 1500 // The starts fill just over one quantum.
+	for name, test := range map[string]struct {
+		lateDuration time.Duration // From the start of the partition.
+		batchSize    int
+		isSlowed     bool
+	}{
+		"backlog at a late relay":     {2 * time.Second, startCount, true},
+		"late only before the fault":  {0, startCount, false},
+		"small batches, none waiting": {2 * time.Second, 100, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := nodetest.NewPath(t, 3, true)
+			origin, edge, lost := m.Relays[0], m.Relays[1], m.Relays[2]
+			lost.Publish(nodetest.GenerateNames(0, nameCount)...)
+			runLateTicks(m, 50*time.Millisecond, time.Second)
+			lost.GetEndpoint(edge).Disconnect()
+			runLateTicks(m, 50*time.Millisecond, test.lateDuration)
+			m.AdvanceTime(timing.FreshAge - test.lateDuration)
+			for batch := range slices.Chunk(nodetest.GenerateNames(nameCount, startCount), test.batchSize) {
+				origin.Publish(batch...)
+			}
+			m.AdvanceTime(3 * timing.Tick)
+			require.Equal(t, test.isSlowed, edge.Announcer.GetStatistics().StartCount < nameCount+startCount)
+			m.AdvanceTime(4 * time.Second)
+			require.EqualValues(t, nameCount+startCount, edge.Announcer.GetStatistics().StartCount)
+		})
+	}
+}
+
+// The stamps behind that peer are still young, but it may need seconds to catch up.
+func TestLateRelaySlowsBulkWorkBesideAStarvedPeer(t *testing.T) {
+	for _, isPeerOverloaded := range []bool{false, true} {
+		m := nodetest.NewMesh(t, 3)
+		m.AddLink(0, 2, true)
+		m.AddLink(1, 2, true)
+		output := m.Relays[1].GetEndpoint(m.Relays[2])
+		output.EditFrame = func(frame *control.Frame) { frame.IsOverloaded = isPeerOverloaded }
+		runLateTicks(m, 40*time.Millisecond, 2*time.Second)
+		output.IsCut = true
+		runLateTicks(m, 40*time.Millisecond, 3*timing.Tick)
+		nameCount := measureLateTransfer(m)
+		require.Equal(t, isPeerOverloaded, nameCount < maxSlowedNameCount, "%d names", nameCount)
 	}
 }
 
