@@ -24,6 +24,7 @@ type Statistics struct {
 	RerouteCount  uint64
 	ExpediteCount uint64
 	ReviewCount   uint64 // Full reviews of origins.
+	DistanceCount uint64 // Received entries of distance vectors.
 	WakeCount     uint64 // Visits of waiting publications.
 	Refusals      [RefusalCount]uint64
 }

@@ -34,3 +34,9 @@ func (t *Tree) setDraining(isDraining bool) {
 		t.QueueDistances(true)
 	}
 }
+
+// mayHaveExited reports whether the path through l may be left over from a draining origin whose publications have all ended.
+// The usual cause of a lost path is then its exit, and each relay would try one stale path after another until the stamps have stopped.
+func (t *Tree) mayHaveExited(l *Link, facts Facts) bool {
+	return t.isDraining && t.neighbors[l.column].isDraining && facts.HasNames && !facts.HasMembers && facts.StampedAt < t.lostAt
+}

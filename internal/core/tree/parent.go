@@ -55,7 +55,10 @@ func (t *Tree) selectParent(facts Facts) (outcome Outcome) {
 		t.heldPath, t.holdUntil = t.path, now+timing.Hold
 	}
 	best, bestPath := t.findFastestLink(current)
-	t.isAwaitingStamp = best != t.parent && facts.HaveStampsStopped
+	if t.parent != nil && current.depth == 0 {
+		t.lostAt = now
+	}
+	t.isAwaitingStamp = best != t.parent && (facts.HaveStampsStopped || current.depth == 0 && t.mayHaveExited(best, facts))
 	switch {
 	case t.isAwaitingStamp:
 		best, bestPath = t.parent, current

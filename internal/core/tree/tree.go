@@ -48,6 +48,7 @@ type Facts struct {
 	// HaveStampsStopped is set if no path can work, since each would deliver stamps. To try them
 	// would count to infinity for every origin behind a partition, and repeat its names at each step.
 	HaveStampsStopped bool
+	StampedAt         timing.Time // The origin's latest stamp.
 }
 
 // Outcome is the result of a review.
@@ -71,6 +72,7 @@ type Tree struct {
 
 	shortestRequestedAt timing.Time
 	changedAt           timing.Time // The last change of depth.
+	lostAt              timing.Time // When the parent last lost its path.
 	improvementDueAt    timing.Time
 
 	isDraining      bool // The origin is, as the parent reports.
@@ -138,7 +140,7 @@ func (t *Tree) GetDelay() time.Duration {
 	return delay
 }
 
-// IsAwaitingStamp reports whether a better parent was refused for Facts.HaveStampsStopped. RequestReview must follow the next stamp.
+// IsAwaitingStamp reports whether a better parent was refused for lack of a stamp. RequestReview must follow the next stamp.
 func (t *Tree) IsAwaitingStamp() bool { return t.isAwaitingStamp }
 
 // RequestReview makes NeedsReview true. It must follow each change of an input.
