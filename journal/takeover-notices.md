@@ -45,4 +45,6 @@ One soak with many takeovers, of 110 s and 620 calls of `Shutdown`, had one repo
 The simulation counts such errors together with those of small caches: 17 before, and 24 after, in 5,600 schedules. With 0.3 on half of the links they rose from 81 to 186 in 20,000 schedules, on other seeds and together with the longer wait for an assumed head.
 One cause is a notice that crosses only current relays, and a revocation that meets an adapter. Letting any resumption from 0.3 revoke it would bring the false confirmations back. The frame path is unchanged.
 
+The check failed in 4 of 200,000 new schedules. In two, a viewer had taken a restart of its own publisher for a takeover, and was then refused; it gets an error. In the other two, another log had completed the call, which the check does not recognize once the name has ended.
+
 Plain subscribers, viewers of 0.4 and those behind an adapter send no notice, so the earlier inference remains for them.

@@ -225,6 +225,9 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 
 // replaceCursor takes over from an earlier cursor of the same log.
 func (c *cursor) replaceCursor(earlier *cursor) {
+	if c.precedes(earlier) && earlier.outcome.Kind == EventRefusal {
+		return // It is the refusal of a later announcement, for which this cursor does not read on.
+	}
 	c.firstAnnouncementNumber = min(c.firstAnnouncementNumber, earlier.firstAnnouncementNumber)
 	if c.precedes(earlier) { // No result would follow that start.
 		earlier.events = slices.DeleteFunc(earlier.events, func(event Event) bool { return event.Kind == EventStart })

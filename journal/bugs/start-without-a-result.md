@@ -5,4 +5,5 @@
 - **Cause:** The query for an earlier publication was answered late, with the log that a later cursor had already finished. It replaced that cursor's result, but not its queued start.
 - **Fix:** A cursor that replaces a later one also removes its start.
 - **Test:** Seed 820002352 of `TestRecordedSchedulesOnDeliveryReports`.
+- **Sibling:** The same replacement erased a later cursor's refusal, so the viewer stopped at the earlier cursor's head although the name was announced: a silent loss in 1 of 30,000 schedules. The refusal now stays (seed 810024514 of `TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports`).
 - **Cost:** None.

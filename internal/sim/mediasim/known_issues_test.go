@@ -10,28 +10,31 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// expectViolation is the expected failure of a seed that has only violations of one kind.
-func expectViolation(t *testing.T, s setup, seed uint64, expectedKind violationKind) {
+// The seeds with real routing are intermittent failures, because a change of the core's timing gives them another schedule.
+
+// findViolations returns those of a seed, and requires that they have expectedKind.
+func findViolations(t *testing.T, s setup, seed uint64, expectedKind violationKind) error {
 	var errs []error
 	for _, found := range s.runSeed(seed).violations {
 		require.Equal(t, expectedKind, found.kind, found.detail)
 		errs = append(errs, fmt.Errorf("seed %d: %s: %s", seed, found.kind, found.detail))
 	}
-	testsupport.ExpectFailure(t, errors.Join(errs...))
+	return errors.Join(errs...)
 }
 
 // The viewer has taken an end that an adapter assumed for the publication before a move. The true end precedes its next query.
 func TestAssumedEndOfAMovedLogHidesNoObject(t *testing.T) {
-	expectViolation(t, makeReportCallSetup(t), 7013644, violationSilentLoss)
+	testsupport.ExpectIntermittentFailure(t, findViolations(t, makeReportCallSetup(t), 7013644, violationSilentLoss))
 }
 
 func TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing(t *testing.T) {
-	expectViolation(t, evictionSetup, 425424, violationFalseConfirmation)
+	testsupport.ExpectFailure(t, findViolations(t, evictionSetup, 425424, violationFalseConfirmation))
 }
 
 // The viewer has taken a move for a takeover, so the writer ignores its notice. A relay then refuses its query for the moved log.
 func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
-	expectViolation(t, setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}, 830118652, violationFalseConfirmation)
+	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
+	testsupport.ExpectFailure(t, findViolations(t, s, 830118652, violationFalseConfirmation))
 }
 
 // The viewer's notice has reached the writer over records, and no adapter passes its revocation.
@@ -42,10 +45,15 @@ func TestFailbackThroughThePreviousReleaseRevokesATakeover(t *testing.T) {
 	if outcome.counts[needlessErrorCount] > 0 {
 		violation = errors.New("the result of a writer is missing, although its viewers have every object")
 	}
-	testsupport.ExpectFailure(t, violation)
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
 
 // The last group is lacking before a departure whose position an adapter has assumed.
 func TestAssumedDepartureHidesNoObject(t *testing.T) {
-	expectViolation(t, makeReportSetup(t), 820011005, violationSilentLoss)
+	testsupport.ExpectIntermittentFailure(t, findViolations(t, makeReportSetup(t), 820011005, violationSilentLoss))
+}
+
+// An adapter takes a sparse track for idle after one lease.
+func TestLongStallOfASparseTrackAtATakeoverHidesNoObject(t *testing.T) {
+	testsupport.ExpectIntermittentFailure(t, findViolations(t, makeReportCallSetup(t), 810009305, violationSilentLoss))
 }

@@ -141,9 +141,9 @@ func TestSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
 	runSchedules(t, makeReportCallSetup(t), 400)
 }
 
-// Each seed had a silent loss at a start or after a stall. The last passed objects of a completed log without an EventStart.
+// Each seed had a silent loss at a start, after a stall or after a refusal. The last passed objects of a completed log without an EventStart.
 func TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
-	for _, seed := range []uint64{7001261, 7002799, 7003403, 7004725, 7009785, 7012057, 7012747, 7013110, 7017159, 7017309, 7004498} {
+	for _, seed := range []uint64{7001261, 7002799, 7003403, 7004725, 7009785, 7012057, 7012747, 7013110, 7017159, 7017309, 810024514, 7004498} {
 		assert.Empty(t, makeReportCallSetup(t).runSeed(seed).violations, "seed %d", seed)
 	}
 }
