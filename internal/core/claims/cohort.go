@@ -133,8 +133,22 @@ func (o *origin) getStampedAt(maxHops int) timing.Time {
 // GetOriginStamp returns the time as of which this relay knows the state of the publication.
 func (p *Publication) GetOriginStamp() timing.Time { return p.origin.getStampedAt(chain.MaxHops) }
 
-// RequestEvidence expedites the stamps of the publication's origin.
-func (p *Publication) RequestEvidence(gate timing.Time) { p.origin.expediteStamps(gate) }
+// RequestEvidence expedites the stamps of the publication's origin. One stamp normally ends a wait for a gate, unless the path is long.
+func (p *Publication) RequestEvidence(gate timing.Time) {
+	o := p.origin
+	if p.getDetail().waitHandle == 0 || gate > o.table.clock.Now || !p.IsFresh(min(gate, p.GetHeardAt())) || o.isProxied || o.tree.GetDelay() >= timing.Tick {
+		o.expediteStamps(gate)
+		return
+	}
+	for _, set := range o.sets {
+		set.AwaitStamp(gate)
+	}
+}
+
+func (t leaseListener) IsAwaitingStamp(set *lease.Set) bool {
+	o, isKnown := set.Owner.(*origin)
+	return isKnown && o.isAwaitingEvidence()
+}
 
 func (o *origin) expediteStamps(gate timing.Time) {
 	for _, set := range o.sets {

@@ -29,6 +29,8 @@ type evidence struct {
 	isRequestDue bool
 	// isStalled is set from a request to all peers until the next stamp.
 	isStalled bool
+	// isStampAwaited is set while Set.waits is not nil.
+	isStampAwaited bool
 	// IsObserved belongs to the Listener.
 	IsObserved bool
 }

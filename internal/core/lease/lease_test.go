@@ -21,8 +21,9 @@ type members = map[uint64]lease.State
 // relay is a table, with what its listener has been told about the sets of originID.
 type relay struct {
 	*lease.Table
-	set     *lease.Set // The latest.
-	members members
+	set             *lease.Set // The latest.
+	members         members
+	isAwaitingStamp bool
 }
 
 func newRelay(clock *timing.Clock, relayID, incarnation uint64, isTransit bool) *relay {
@@ -51,6 +52,8 @@ func (r *relay) HandleRenewal(*lease.Set) {}
 func (r *relay) HandleDoubtedMember(*lease.Set, *lease.Member) {}
 
 func (r *relay) HandleExpediteRequest(*lease.Set, bool) {}
+
+func (r *relay) IsAwaitingStamp(*lease.Set) bool { return r.isAwaitingStamp }
 
 func (*relay) HandleOutranked(_, _ uint64) {}
 

@@ -12,9 +12,8 @@ import (
 // readStamps decodes an item before it applies it. The stamps come in the peer's order of the sets,
 // and only a loop of plain loads lets the processor overlap the cache misses of that.
 func (p *Peer) readStamps(r *field.Reader) {
-	const maxMicroseconds = 1 << 49
 	t, now, stamps := p.table, p.table.clock.Now, p.table.newStamps[:0]
-	baseTime := time.Duration(r.ReadDelta("stamp time", 0, -maxMicroseconds, maxMicroseconds)) * time.Microsecond
+	baseTime := readStampTime(r)
 	for index := uint64(0); len(r.Rest) > 0; {
 		position, version, age := readStampFields(r)
 		heardAt := min(now, baseTime-time.Duration(age)*stampResolution)
@@ -29,6 +28,11 @@ func (p *Peer) readStamps(r *field.Reader) {
 		}
 	}
 	p.applyStamps(stamps)
+}
+
+func readStampTime(r *field.Reader) timing.Time {
+	const maxMicroseconds = 1 << 49
+	return time.Duration(r.ReadDelta("stamp time", 0, -maxMicroseconds, maxMicroseconds)) * time.Microsecond
 }
 
 // readStampFields has a shortcut for the usual lengths: one byte of position, and at most two each of version and age.

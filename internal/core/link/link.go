@@ -153,6 +153,7 @@ func (l *Link) addPeer(capabilities uint64) {
 	l.leases = l.table.Leases.AddPeer(wakeControl)
 	l.leases.RelayID, l.leases.CancelStamps = l.config.PeerID, l.config.Transport.CancelMessages
 	l.leases.SupportsProxySets = capabilities&control.CapabilityProxySets != 0
+	l.leases.SupportsStampRequests = capabilities&control.CapabilityStampRequests != 0
 	l.leases.SupportsRanks = capabilities&control.CapabilityRanks != 0
 	l.leases.QueueAllSets(false)
 	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0

@@ -47,8 +47,10 @@ func TestPeerWithoutTheExpediteCapabilityGetsProbes(t *testing.T) {
 	for _, isListed := range []bool{true, false} {
 		m := nodetest.NewMesh(t, 2)
 		standby, edge, output := m.Relays[0], m.Relays[1], m.AddLink(0, 1, true)
-		if !isListed {
-			output.EditFrame = func(frame *control.Frame) { frame.Capabilities &^= control.CapabilityExpedite }
+		output.EditFrame = func(frame *control.Frame) {
+			if frame.Capabilities &^= control.CapabilityStampRequests; !isListed { // The peer runs version 0.4 or 0.3.
+				frame.Capabilities &^= control.CapabilityExpedite
+			}
 		}
 		for _, r := range m.Relays {
 			r.Publish("x")

@@ -55,6 +55,19 @@ func TestStandbysOfAStormStartInSeveralRounds(t *testing.T) {
 	}
 }
 
+func TestTakeoverNeedsNoStampRounds(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	standby, edge, newer := m.Relays[0], m.Relays[1], m.Relays[2]
+	standby.Publish("contested")
+	m.AdvanceTime(time.Second)
+	newer.Publish("contested")
+	m.AdvanceTime(5*time.Second + nodetest.Step)
+	edge.OnRound = func() { require.False(t, edge.Table.Leases.NeedsStampRounds()) }
+	newer.Unpublish("contested")
+	m.AdvanceUntil(300*time.Millisecond, "the standby has started", func() bool { return newer.FindAnnounced("contested") != nil })
+	m.AdvanceTime(3 * time.Second)
+}
+
 func TestLateRelayExpeditesNoStampsForATakeover(t *testing.T) {
 	for _, lateness := range []time.Duration{0, 40 * time.Millisecond} {
 		m := nodetest.NewMesh(t, 3)
