@@ -81,7 +81,7 @@ func (t *Table) prefetchBatch() {
 
 func (t leaseListener) PrefetchOwner(set *lease.Set) {
 	if o, isKnown := set.Owner.(*origin); isKnown {
-		t.prefetchSum += o.index + len(o.byID) + int(o.listedAt+o.sweepAt) + len(o.cursors) + o.twinCount + int(o.inline.cohorts[1].memberCount)
+		t.prefetchSum += int(o.getTimers().claimsDueAt) + len(o.sets) + len(o.byID) + int(o.listedAt+o.sweepAt) + len(o.cursors) + o.twinCount + int(o.inline.cohorts[1].memberCount)
 	}
 }
 

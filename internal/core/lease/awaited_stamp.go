@@ -111,7 +111,7 @@ func (s *Set) serveWaiters() {
 
 func (s *Set) removeServedWaiters() {
 	s.waits.waiters = slices.DeleteFunc(s.waits.waiters, func(w stampWaiter) bool {
-		return max(w.peer.exchangeTimes[s.index], s.table.clock.Now-timing.FreshAge)+w.peer.clockOffset >= w.lastAt
+		return max(w.peer.views[s.index].exchangedAt, s.table.clock.Now-timing.FreshAge)+w.peer.clockOffset >= w.lastAt
 	})
 }
 
@@ -174,7 +174,7 @@ func (p *Peer) appendAwaitedOutput(output []byte, dating Dating) []byte {
 		}
 	}
 	for _, s := range p.awaitedSets {
-		if heardAt := p.table.summaries[s.index].heardAt; !s.isRemoved && p.views[s.index].isBound && heardAt > p.exchangeTimes[s.index] {
+		if heardAt := p.table.summaries[s.index].heardAt; !s.isRemoved && p.views[s.index].isBound && heardAt > p.views[s.index].exchangedAt {
 			w := stampWriter{output: output, dating: dating}
 			if !dating.IsCapped { // As its item's base time, the stamp is not rounded to just before a gate.
 				w.dating.MaxTime = dating.ConvertTime(heardAt)

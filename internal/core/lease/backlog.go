@@ -57,21 +57,29 @@ func (b *backlog) CountQueuedChanges() int { return b.changeCount }
 
 // ApplyVersions brings the members of all sets up to the versions that have arrived.
 func (b *backlog) ApplyVersions() {
-	encoded := b.encodedChanges
-	for batch := range slices.Chunk(b.versions, prefetchCount/2) {
-		b.prefetchChanges(batch, encoded)
-		for _, version := range batch {
-			version.set.maxHeardAt = version.heardAt
-			b.changes = readChanges(&field.Reader{Rest: encoded[:version.byteCount]}, b.changes[:0])
-			b.applyChanges(version.set, b.changes)
-			encoded = encoded[version.byteCount:]
+	for versions, encoded := b.versions, b.encodedChanges; len(versions) > 0; {
+		count := 0
+		for b.changes = b.changes[:0]; count < min(len(versions), prefetchCount) && len(b.changes) < maxChangesPerItem; count++ {
+			b.changes = readChanges(&field.Reader{Rest: encoded[:versions[count].byteCount]}, b.changes)
+			encoded = encoded[versions[count].byteCount:]
 		}
+		b.applyBatch(versions[:count], b.changes)
+		versions = versions[count:]
 	}
 	for _, version := range b.versions {
 		version.set.maxHeardAt = timing.Infinity
 	}
 	b.peakByteCount = max(b.peakByteCount, len(b.encodedChanges))
 	b.versions, b.encodedChanges, b.changeCount = b.versions[:0], b.encodedChanges[:0], 0
+}
+
+func (b *backlog) applyBatch(batch []queuedVersion, changes []Member) {
+	b.prefetchChanges(batch, changes)
+	for _, version := range batch {
+		version.set.maxHeardAt = version.heardAt
+		b.applyChanges(version.set, changes[:version.changeCount])
+		changes = changes[version.changeCount:]
+	}
 }
 
 // applyChanges grows a set that gains members only once for all its queued versions.

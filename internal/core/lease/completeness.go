@@ -20,7 +20,7 @@ func (t *Table) IterateLatestVersions() iter.Seq2[*Set, uint64] {
 			}
 			version := s.version
 			for _, p := range t.peers {
-				version = max(version, p.versions[s.index])
+				version = max(version, p.views[s.index].version)
 			}
 			if !yield(s, version) {
 				return

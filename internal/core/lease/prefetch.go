@@ -1,15 +1,10 @@
 package lease
 
-import (
-	"encoding/binary"
-
-	"github.com/relaymesh/relaymesh/internal/wire/field"
-)
-
 // A storm visits sets and members in random order, and each load depends on the one before. These functions
 // take one step at a time for a whole batch, so that the processor overlaps the cache misses. They change nothing else.
+// Only a short loop without a branch on its loads gets that overlap.
 
-const prefetchCount = 32
+const prefetchCount = 64
 
 type prefetcher struct {
 	searches    []search
@@ -22,40 +17,57 @@ type search struct {
 	id      uint64
 }
 
-// prefetchSets loads the sets of the next versions in items, and returns the length of the items that follow those.
-func (p *Peer) prefetchSets(items []byte) (remainingBytes int) {
-	t, sum, sets := p.table, uint64(0), make([]*Set, 0, prefetchCount)
-	for range prefetchCount {
-		itemType, value, byteCount, err := field.ParseItem(items)
-		if err != nil || itemType != typeChanges {
-			break
-		}
-		items = items[byteCount:]
-		index, indexBytes := binary.Uvarint(value)
-		if indexBytes <= 0 || index >= uint64(len(p.boundSets)) || p.boundSets[index] == 0 {
-			continue
-		}
-		if version, _ := binary.Uvarint(value[indexBytes:]); version > t.summaries[p.boundSets[index]-1].version {
-			sets = append(sets, t.sets[p.boundSets[index]-1])
+func (p *Peer) prefetchBindings(batch []versionItem) {
+	var sum uint16
+	for index := range batch {
+		if int(batch[index].index) < len(p.boundSets) {
+			sum += p.boundSets[batch[index].index]
 		}
 	}
-	for _, s := range sets {
-		if s != nil {
-			sum += s.version + uint64(len(s.members))
+	p.table.prefetchSum += uint64(sum)
+}
+
+// prefetchVersions loads what tells a new version from a duplicate.
+func (p *Peer) prefetchVersions(batch []versionItem) {
+	sum, views, summaries := uint64(0), p.views, p.table.summaries
+	for index := range batch {
+		sum += views[batch[index].index].version + summaries[batch[index].index].version
+	}
+	p.table.prefetchSum += sum
+}
+
+// prefetchSets loads what recordVersion reads.
+func (t *Table) prefetchSets(batch []versionItem) {
+	sum := uint64(0)
+	for index := range batch {
+		s := t.sets[batch[index].index]
+		sum += s.version + uint64(len(s.members))
+	}
+	for index := range batch {
+		sum += uint64(t.getEvidence(batch[index].index).newestAt)
+	}
+	for _, p := range t.peers {
+		for index, views := 0, p.views; index < len(batch); index++ {
+			sum += views[batch[index].index].version
 		}
 	}
 	t.prefetchSum += sum
-	return len(items)
 }
 
-// prefetchChanges loads the owners of a batch of versions, and the members of the short ones. encoded begins with their changes.
-func (f *prefetcher) prefetchChanges(batch []queuedVersion, encoded []byte) {
-	changes := make([]Member, 0, prefetchCount)
+// prefetchChanges loads the owners of a batch of versions, and the members of the short ones. changes begins with theirs.
+func (f *prefetcher) prefetchChanges(batch []queuedVersion, changes []Member) {
+	sum := uint64(0)
+	for index := range batch {
+		if members := batch[index].set.members; len(members) > 0 {
+			sum += members[len(members)-1].ID
+		}
+	}
+	f.prefetchSum += sum
 	for _, version := range batch {
 		if version.changeCount <= prefetchCount {
-			f.addSearches(version.set, readChanges(&field.Reader{Rest: encoded[:version.byteCount]}, changes))
+			f.addSearches(version.set, changes[:version.changeCount])
 		}
-		encoded = encoded[version.byteCount:]
+		changes = changes[version.changeCount:]
 	}
 	for _, version := range batch {
 		version.set.table.listener.PrefetchOwner(version.set)
@@ -63,14 +75,10 @@ func (f *prefetcher) prefetchChanges(batch []queuedVersion, encoded []byte) {
 	f.runSearches()
 }
 
-// addSearches takes each change but an end for a start, which reads only the last member.
+// addSearches leaves out the starts, which read only the last member.
 func (f *prefetcher) addSearches(s *Set, changes []Member) {
-	if len(s.members) == 0 {
-		return
-	}
-	f.prefetchSum += s.members[len(s.members)-1].ID
 	for _, change := range changes {
-		if change.State == Left {
+		if len(s.members) > 0 && change.ID < s.members[len(s.members)-1].ID {
 			f.searches = append(f.searches, search{s.members, change.ID})
 		}
 	}

@@ -58,16 +58,16 @@ func decodeShortVarint(word uint64) (value, byteCount uint64) {
 func (p *Peer) applyStamps(stamps []addressedStamp) {
 	t, sum := p.table, timing.Time(0)
 	for _, received := range stamps {
-		sum += t.summaries[received.index].heardAt + p.exchangeTimes[received.index] + timing.Time(p.views[received.index].lagTicks)
+		sum += t.summaries[received.index].heardAt + p.views[received.index].exchangedAt
 	}
 	newer := stamps[:0]
 	for _, received := range stamps {
 		v, current := &p.views[received.index], &t.summaries[received.index]
 		if !v.isCurrent || received.version > current.version {
-			p.versions[received.index] = max(p.versions[received.index], received.version)
+			v.version = max(v.version, received.version)
 		}
 		if !v.isChild { // A child may need an older stamp of fewer hops.
-			p.exchangeTimes[received.index] = max(p.exchangeTimes[received.index], received.heardAt)
+			v.exchangedAt = max(v.exchangedAt, received.heardAt)
 		}
 		if received.heardAt > current.heardAt || received.hops < int(current.hops) {
 			newer = append(newer, received)
