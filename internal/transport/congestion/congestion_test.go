@@ -50,12 +50,12 @@ func TestDuplicationStaysWithinItsBudget(t *testing.T) {
 	roundTrips := NewRoundTrips()
 	subject, duplicatedBytes := NewController(0, &roundTrips), 0
 	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
-		if subject.DecideDuplication(now, UrgentPacket{Size: packetBytes, BacklogBytes: 1}) {
+		if subject.DecideCopyCount(now, UrgentPacket{Size: packetBytes, BacklogBytes: 1}) > 0 {
 			duplicatedBytes += packetBytes
 		}
 	}
 	require.InEpsilon(t, duplicateBudgetBytes, duplicatedBytes, 0.15, "a sustained transfer is not duplicated")
-	require.True(t, subject.DecideDuplication(time.Minute+20*time.Millisecond, UrgentPacket{Size: packetBytes, BacklogBytes: 1}))
+	require.Equal(t, 1, subject.DecideCopyCount(time.Minute+20*time.Millisecond, UrgentPacket{Size: packetBytes, BacklogBytes: 1}))
 }
 
 func TestPeakDelayTellsBusyPeerFromBottleneck(t *testing.T) {

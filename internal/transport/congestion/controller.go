@@ -126,6 +126,9 @@ type Controller struct {
 	acknowledgedBytes float64
 	lostBytes         float64
 	lossFraction      float64
+
+	packetLossRate       float64
+	secondCopyResumeTime time.Duration
 }
 
 // NewController returns a controller for a connection that has just completed its handshake.
@@ -186,6 +189,7 @@ func (c *Controller) HandlePacketSent(now time.Duration, packet SentPacket, byte
 func (c *Controller) HandlePacketLost(packet SentPacket) {
 	size := float64(packet.Size)
 	c.lostBytes += size
+	c.packetLossRate += (1 - c.packetLossRate) / lossRatePacketCount
 	if packet.IsMedia {
 		c.media.bytesInFlight -= size
 	}
@@ -199,6 +203,7 @@ func (c *Controller) HandlePacketLost(packet SentPacket) {
 func (c *Controller) HandlePacketAcknowledged(now time.Duration, packet SentPacket) {
 	size := float64(packet.Size)
 	c.acknowledgedBytes += size
+	c.packetLossRate -= c.packetLossRate / lossRatePacketCount
 	c.lossFraction -= c.lossFraction * size / lossAverageBytes
 	c.adjustWindow(size)
 	if packet.IsMedia {
@@ -216,6 +221,9 @@ func (c *Controller) FinishAcknowledgement(now time.Duration, largestAcknowledge
 	// Min rises on a longer path, and is a placeholder if the handshake yielded no sample.
 	c.baseRoundTrip = max(min(c.baseRoundTrip, roundTrip), c.roundTrips.Min)
 	c.peakRoundTrip = max(c.peakRoundTrip, roundTrip)
+	if c.packetLossRate >= minSecondCopyLossRate && c.hasQueue(roundTrip) {
+		c.secondCopyResumeTime = now + secondCopyPause
+	}
 	c.current.minRoundTrip = min(c.current.minRoundTrip, roundTrip)
 	if c.sampler.addCheckpoint(checkpoint{now, roundTrip, c.acknowledgedBytes, c.lostBytes}) {
 		c.updateBandwidth()

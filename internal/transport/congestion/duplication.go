@@ -13,6 +13,13 @@ const (
 	unmeasuredFlightBytes = 60 << 10
 	// MinDuplicateRoundTrip is the round trip below which a retransmission is quick enough.
 	MinDuplicateRoundTrip = 10 * time.Millisecond
+	// From minSecondCopyLossRate, averaged over lossRatePacketCount packets, a storm often loses a packet together with its copy.
+	minSecondCopyLossRate = 0.02
+	lossRatePacketCount   = 256
+	// secondCopyFlightBytes, with two copies, fit a queue of 100 ms if the path has just fallen to 10 Mbit/s.
+	secondCopyFlightBytes = 40 << 10
+	// secondCopyPause follows a queue, which second copies would fill again as soon as it has drained.
+	secondCopyPause = time.Minute
 	// spareBandwidth, in bytes per second, shows that an earlier bottleneck has gone.
 	spareBandwidth = optimisticBandwidth / 2
 )
@@ -37,11 +44,30 @@ type UrgentPacket struct {
 	// BacklogBytes is the data of ordered urgent streams that is in this packet or waits behind it.
 	BacklogBytes  int
 	BytesInFlight int
+	// IsRoutine is set if the packet has only heartbeats and stamps for which nothing waits.
+	IsRoutine bool
 }
 
-// DecideDuplication reports whether to send packet twice. One lost packet blocks the rest
+// DecideCopyCount returns how often to repeat packet at once. One lost packet blocks the rest
 // of its stream for a round trip, and at 1% loss nearly every burst loses one.
-func (c *Controller) DecideDuplication(now time.Duration, packet UrgentPacket) bool {
+func (c *Controller) DecideCopyCount(now time.Duration, packet UrgentPacket) int {
+	switch {
+	case !c.decideDuplication(now, packet):
+		return 0
+	case c.packetLossRate < minSecondCopyLossRate || packet.IsRoutine || !c.hasRoomForSecondCopy(now, packet):
+		return 1
+	}
+	c.duplicates.takeBytes(now, packet.Size)
+	return 2
+}
+
+// hasRoomForSecondCopy is false whenever the loss may be congestion. It leaves half of the budget to first copies.
+func (c *Controller) hasRoomForSecondCopy(now time.Duration, packet UrgentPacket) bool {
+	return c.roundTrips.Min >= MinDuplicateRoundTrip && packet.BytesInFlight+packet.BacklogBytes <= secondCopyFlightBytes &&
+		c.duplicates.spentBytes < duplicateBudgetBytes/2 && c.bottleneckMemory == 0 && !c.isWindowLimited() && now >= c.secondCopyResumeTime
+}
+
+func (c *Controller) decideDuplication(now time.Duration, packet UrgentPacket) bool {
 	flightBytes := packet.BytesInFlight + packet.BacklogBytes
 	switch {
 	case !c.duplicates.takeBytes(now, packet.Size):

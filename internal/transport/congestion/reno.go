@@ -54,8 +54,8 @@ func (r *Reno) GetWindow() int { return int(r.window) }
 // CanSendMedia is always true: media has no window of its own.
 func (*Reno) CanSendMedia() bool { return true }
 
-// DecideDuplication is always false.
-func (*Reno) DecideDuplication(time.Duration, UrgentPacket) bool { return false }
+// DecideCopyCount is always 0.
+func (*Reno) DecideCopyCount(time.Duration, UrgentPacket) int { return 0 }
 
 // GetPacingTime returns when the next packet may be sent.
 func (r *Reno) GetPacingTime() time.Duration { return r.pacer.resumeTime }

@@ -23,8 +23,8 @@ type packetBuilder struct {
 	// routineFrameCount is the number of frames that a routine packet may have.
 	routineFrameCount uint16
 
-	// If hasCopy is set, copiedPayload is sent once more, with the record in copied.
-	hasCopy       bool
+	// copiedPayload is sent copyCount more times, with the record in copied.
+	copyCount     int
 	copied        sentPacket
 	copiedPayload []byte
 }
@@ -60,7 +60,7 @@ func (c *Connection) startShortPacketTo(buffer, destinationID []byte) {
 	b.numberBytes = getNumberBytes(sent.packets.end, sent.largestAcknowledged)
 	headerBytes := 1 + len(destinationID) + b.numberBytes
 	b.payload, b.maxPayloadBytes = buffer[headerBytes:headerBytes], MaxDatagramBytes-headerBytes-tagBytes
-	b.class, b.backlogBytes, b.hasMessage, b.needsRepair, b.hasCopy = classMedia, 0, false, false, false
+	b.class, b.backlogBytes, b.hasMessage, b.needsRepair, b.copyCount = classMedia, 0, false, false, 0
 	b.routineFrameCount = 0
 }
 
