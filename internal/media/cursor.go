@@ -100,7 +100,8 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	}
 	c.state, c.progress = cursorReading, p
 	p.supersedeNotice()
-	c.isSequential = r.header.Properties.IsOrdered && !c.mayStartBeforeLog(r)
+	isOrdered := r.header.Properties.IsOrdered || p.header.Properties.IsOrdered // The replica of an earlier log may have expired.
+	c.isSequential = isOrdered && !c.mayStartBeforeLog(r)
 	c.applyPreferences()
 	c.attachTo(r)
 	c.pending, p.remainder = append(c.pending, p.remainder...), nil

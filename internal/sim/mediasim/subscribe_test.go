@@ -149,10 +149,10 @@ func TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports(t *testing.T) {
 }
 
 // Each seed had a silent loss or a hang: after a refusal of a log that had ended or was then replaced, after
-// a late answer with several completed logs, or after one whose start the publisher had evicted.
+// a late answer with several completed logs, after one whose start the publisher had evicted, or after a late failback.
 func TestRecordedSchedulesOfSubscribeCalls(t *testing.T) {
 	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
-	for _, seed := range []uint64{3069965, 3070298, 3094210, 3100758, 3101427, 10176569, 20015080} {
+	for _, seed := range []uint64{3069965, 3070298, 3094210, 3100758, 3101427, 10176569, 20015080, 930039109} {
 		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
 	}
 }
