@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -55,7 +56,7 @@ func (t *Table) replaceDueIDs() {
 		case local == nil || local.findPublisher() == nil:
 		case deadline == timing.Never:
 			t.Publishers.ReplaceEndedID(id)
-		case t.clock.Now < deadline && local.isAwaitingOtherOrigin():
+		case local.isAwaitingOtherOrigin(deadline):
 			t.scheduleReplacement(local, deadline)
 		default:
 			t.Publishers.ReplaceID(id)
@@ -64,14 +65,36 @@ func (t *Table) replaceDueIDs() {
 }
 
 // isAwaitingOtherOrigin is false once the replacement has arrived, or the twin has ended without one because its publisher has left.
-func (p *Publication) isAwaitingOtherOrigin() bool {
+// It is true beyond deadline while the replacement is only behind a backlog of claims.
+func (p *Publication) isAwaitingOtherOrigin(deadline timing.Time) bool {
+	now := p.origin.table.clock.Now
+	isInTime, isBehindBacklog := now < deadline, false
 	for sibling := range p.IterateSiblings() {
-		isReplacement := sibling.ID > p.ID && !sibling.IsEnded()
-		if isReplacement || sibling.ID == p.ID && sibling.IsEnded() && p.origin.table.clock.Now-sibling.GetEndedAt() >= maxClaimLag {
+		switch {
+		case sibling.ID > p.ID && !sibling.IsEnded():
 			return false
+		case sibling.ID == p.ID && sibling.IsEnded():
+			isInTime = isInTime && now-sibling.GetEndedAt() < maxClaimLag
+			isBehindBacklog = isBehindBacklog || sibling.mayHaveUnclaimedReplacement()
 		}
 	}
-	return true
+	return isInTime || isBehindBacklog
+}
+
+// mayHaveUnclaimedReplacement reports whether a fresh live set has listed a higher ID by the end of p, and no claim has named it.
+func (p *Publication) mayHaveUnclaimedReplacement() bool {
+	o, now := p.origin, p.origin.table.clock.Now
+	for _, set := range o.sets {
+		for member := range set.IterateNewestFirst() {
+			if member.ID <= p.ID || set.IsProxy || !o.isFresh(set.GetHeardAt(chain.MaxHops)) {
+				break
+			}
+			if member.Handle == 0 && member.State.IsStamped() && now.Truncate(timing.Tick)-member.GetAge(now) <= p.GetEndedAt() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // replaceEndedIncarnation precedes any output. If another process of this relay has ended its live set, all local publications move to a new one.
