@@ -1,8 +1,12 @@
 package claims
 
 import (
+	"iter"
+
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/names"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // A storm visits memory in random order, and each step to a publication's state depends on the one before. These
@@ -55,6 +59,50 @@ func (t *Table) prefetchSiblings(indexes []uint32) {
 	for _, p := range batch {
 		sum += int(p.getCohort().getHeardAt(chain.MaxHops))
 	}
+	t.prefetchSum += sum
+}
+
+// prefetchSwept yields the publications of entries in batches, after prefetchExpired. The caller may free the yielded one.
+func (o *origin) prefetchSwept(entries iter.Seq[*names.Entry]) iter.Seq[*Publication] {
+	return func(yield func(*Publication) bool) {
+		batch := make([]*Publication, 0, maxPrefetchedNames)
+		yieldBatch := func() bool {
+			o.table.prefetchExpired(batch)
+			for _, p := range batch {
+				if !yield(p) {
+					return false
+				}
+			}
+			batch = batch[:0]
+			return true
+		}
+		for e := range entries {
+			if batch = append(batch, o.table.getByHandle(e.Handle)); len(batch) == maxPrefetchedNames && !yieldBatch() {
+				return
+			}
+		}
+		yieldBatch()
+	}
+}
+
+// prefetchExpired loads the records and details of batch, and the names and index slots of those that are old enough to be freed.
+func (t *Table) prefetchExpired(batch []*Publication) {
+	expired, hashes, sum := make([]string, 0, maxPrefetchedNames), make([]uint32, 0, maxPrefetchedNames), 0
+	for _, p := range batch {
+		sum += int(p.detailHandle)
+	}
+	for _, p := range batch {
+		sum += int(p.getDetail().sibling)
+	}
+	for _, p := range batch {
+		if t.clock.Now-p.getDetail().heardAt >= timing.Retention {
+			expired = append(expired, p.GetName())
+		}
+	}
+	for _, name := range expired {
+		hashes = append(hashes, t.index.HashString(name))
+	}
+	t.index.PrefetchSlots(hashes)
 	t.prefetchSum += sum
 }
 

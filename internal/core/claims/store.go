@@ -149,8 +149,8 @@ func (p *Publication) joinSiblings(first *Publication) {
 
 // leaveSiblings removes p from the ring and the index, and returns a remaining publication of its name or nil.
 func (p *Publication) leaveSiblings() (previous *Publication) {
-	t, name := p.origin.table, []byte(p.GetName())
-	hash := t.index.HashName(name)
+	t := p.origin.table
+	hash := t.index.HashString(p.GetName())
 	if !p.HasSiblings() {
 		t.index.RemoveHandle(hash, p.getHandle())
 		return nil
@@ -161,7 +161,7 @@ func (p *Publication) leaveSiblings() (previous *Publication) {
 	if p.hasFlag(flagChanged) {
 		t.addChanged(previous)
 	}
-	t.index.ReplaceHandle(hash, t.findHashedName(name, hash).getHandle(), previous.getHandle())
+	t.index.ReplaceHandle(hash, t.findHashedName([]byte(p.GetName()), hash).getHandle(), previous.getHandle())
 	if previous.editDetail().sibling = p.getDetail().sibling; previous.getDetail().sibling == previous.getHandle() {
 		previous.editDetail().sibling, previous.editDetail().siblingSince = 0, 0
 	}

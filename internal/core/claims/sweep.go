@@ -55,13 +55,12 @@ func (o *origin) sweepPublications() {
 		o.sweepAt = timing.Infinity
 	}
 	o.ScheduleReview(o.sweepAt)
-	for e := range o.iterateUnclaimedEntries(isFull) {
+	for p := range o.prefetchSwept(o.iterateUnclaimedEntries(isFull)) {
 		if visitCount >= maxSweepVisits {
 			o.sweepAt = now
 			o.queueReview()
 			break
 		}
-		p := t.getByHandle(e.Handle)
 		expiresAt := max(p.getDetail().heardAt, p.GetGate()) + timing.Retention
 		if p.HasSiblings() && p.GetRun() != 0 { // A standby that moves keeps the rank of this publication.
 			expiresAt = max(expiresAt, p.GetHeardAt()+timing.Retention)

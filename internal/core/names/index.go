@@ -27,6 +27,9 @@ func NewIndex() Index { return Index{seed: maphash.MakeSeed(), slots: make([]slo
 // HashName returns the hash that the other methods take.
 func (x *Index) HashName(name []byte) uint32 { return uint32(maphash.Bytes(x.seed, name)) }
 
+// HashString is HashName without a copy of name.
+func (x *Index) HashString(name string) uint32 { return uint32(maphash.String(x.seed, name)) }
+
 func (x *Index) getMask() uint32 { return uint32(len(x.slots) - 1) }
 
 // PrefetchSlots is a loop of independent loads, so the processor overlaps their cache misses.
