@@ -24,3 +24,5 @@
 
   A model tester then found a further case on real processes: an uplink that falls from 3 Mbit/s to between 32 and 100 kbit/s behind a buffer of 5 s. The name ends 4.5 s later, for 7 s or more. A buffer of 1.5 s passes.
   The relay gets packets without a new acknowledgement for a whole lease, as in the cut, and an end behind that buffer would be late too. So the name must end.
+  Telling the two apart by gaps in the packet numbers would not help. Without a new acknowledgement, every packet that arrives may have entered the buffer before the client saw the next ping.
+  At 3 Mbit/s, 5 s of an uplink of 50 kbit/s are 83 ms of its output. A client that crashes after those 83 ms gives the relay the same input as a live one for 5 s, by when its name must have ended.
