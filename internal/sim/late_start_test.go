@@ -40,6 +40,12 @@ func TestReleaseBeyondTheDeepestTreeLearnsThatADrainHasEnded(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "drain-flag-beyond-the-deepest-tree", 10))
 }
 
+// The origin's first paths from the distant relays have fewer hops than the faster ones that follow.
+func TestOriginRequestsFewestHopsAfterItsPathHasImproved(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, findFailingSeed(t, "recorded/passing/general-32831384", 100))
+}
+
 // About one seed in 200 fails. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestStartAtTheHopLimitIsTimely(t *testing.T) {
 	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/hop-limit", 5000))

@@ -50,10 +50,10 @@ func (t *Tree) ReviewHopLimit(facts HopLimitFacts) (isRequestDue bool) {
 	return isRequestDue
 }
 
-// updateDistantTree follows each change of depth. The first path from an origin is no step of a count to infinity. Links cost about
+// updateDistantTree follows each change of depth. A path that has never worsened is no step of a count to infinity. Links cost about
 // the same in both directions, so that origin is as deep in the local tree. Its own request would take one more crossing of the path.
 func (t *Tree) updateDistantTree() {
-	if f := t.forest; t.changedAt == 0 && t.depth > chain.MaxHops && t.GetDelay() >= timing.LongPathDelay {
+	if f := t.forest; !t.hasWorsened && t.depth > chain.MaxHops && t.GetDelay() >= timing.LongPathDelay {
 		f.distantTree = t
 		f.trees[f.relayID].owner.ScheduleExactReview(f.clock.Now)
 	} else if f.distantTree == t {

@@ -72,6 +72,7 @@ type Tree struct {
 
 	shortestRequestedAt timing.Time
 	changedAt           timing.Time // The last change of depth.
+	hasWorsened         bool
 	lostAt              timing.Time // When the parent last lost its path.
 	improvementDueAt    timing.Time
 
@@ -178,6 +179,7 @@ func (t *Tree) reportPosition(previous position, facts Facts) {
 	} else {
 		t.QueueDistances(isUrgent)
 	}
+	t.hasWorsened = t.hasWorsened || previous.depth != 0 && (t.depth == 0 || t.cost > previous.cost)
 	if t.depth != previous.depth {
 		t.updateDistantTree()
 		t.changedAt = t.forest.clock.Now
