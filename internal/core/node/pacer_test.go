@@ -1,12 +1,12 @@
 package node_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
@@ -93,49 +93,41 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 	require.Positive(t, nearCount)
 }
 
-func TestPauseBeforeAPartitionExpires(t *testing.T) {
-	const nameCount, startCount = 5000, 1500 // The starts fill just over one quantum.
-	for name, test := range map[string]struct {
-		lateDuration time.Duration // From the start of the partition.
-		batchSize    int
-		isSlowed     bool
-	}{
-		"backlog at a late relay":     {2 * time.Second, startCount, true},
-		"late only before the fault":  {0, startCount, false},
-		"small batches, none waiting": {2 * time.Second, 100, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := nodetest.NewPath(t, 3, true)
-			origin, edge, lost := m.Relays[0], m.Relays[1], m.Relays[2]
-			lost.Publish(nodetest.GenerateNames(0, nameCount)...)
-			runLateTicks(m, 50*time.Millisecond, time.Second)
-			lost.GetEndpoint(edge).Disconnect()
-			runLateTicks(m, 50*time.Millisecond, test.lateDuration)
-			m.AdvanceTime(timing.FreshAge - test.lateDuration)
-			for batch := range slices.Chunk(nodetest.GenerateNames(nameCount, startCount), test.batchSize) {
-				origin.Publish(batch...)
-			}
-			m.AdvanceTime(3 * timing.Tick)
-			require.Equal(t, test.isSlowed, edge.Announcer.GetStatistics().StartCount < nameCount+startCount)
-			m.AdvanceTime(4 * time.Second)
-			require.EqualValues(t, nameCount+startCount, edge.Announcer.GetStatistics().StartCount)
-		})
+func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
+	const nameCount = 5000
+	for _, test := range []struct {
+		lateness    time.Duration // Before the partition.
+		isSaturated bool
+	}{{50 * time.Millisecond, true}, {50 * time.Millisecond, false}, {0, true}} {
+		m := nodetest.NewMesh(t, 2)
+		origin, lost, edge := m.Relays[0], m.Relays[1], m.AddRelay(node.Config{MeasureSaturation: func() bool { return test.isSaturated }})
+		m.AddLink(0, 2, true)
+		m.AddLink(1, 2, true)
+		lost.Publish(nodetest.GenerateNames(0, nameCount)...)
+		runLateTicks(m, test.lateness, time.Second)
+		lost.GetEndpoint(edge).Disconnect()
+		m.AdvanceTime(timing.FreshAge)
+		origin.Publish(nodetest.GenerateNames(nameCount, nameCount)...)
+		m.AdvanceTime(timing.Tick)
+		require.Equal(t, test.lateness > 0 && test.isSaturated, edge.Announcer.GetStatistics().StartCount < 2*nameCount, "%+v", test)
+		m.AdvanceTime(4 * time.Second)
+		require.EqualValues(t, 2*nameCount, edge.Announcer.GetStatistics().StartCount)
 	}
 }
 
 // The stamps behind that peer are still young, but it may need seconds to catch up.
 func TestLateRelaySlowsBulkWorkBesideAStarvedPeer(t *testing.T) {
-	for _, isPeerOverloaded := range []bool{false, true} {
-		m := nodetest.NewMesh(t, 3)
+	for _, test := range []struct{ isPeerOverloaded, isSaturated bool }{{true, true}, {false, true}, {true, false}} {
+		m := nodetest.NewMesh(t, 2)
+		m.AddRelay(node.Config{MeasureSaturation: func() bool { return test.isSaturated }})
 		m.AddLink(0, 2, true)
-		m.AddLink(1, 2, true)
-		output := m.Relays[1].GetEndpoint(m.Relays[2])
-		output.EditFrame = func(frame *control.Frame) { frame.IsOverloaded = isPeerOverloaded }
+		output := m.AddLink(1, 2, true)
+		output.EditFrame = func(frame *control.Frame) { frame.IsOverloaded = test.isPeerOverloaded }
 		runLateTicks(m, 40*time.Millisecond, 2*time.Second)
 		output.IsCut = true
 		runLateTicks(m, 40*time.Millisecond, 3*timing.Tick)
 		nameCount := measureLateTransfer(m)
-		require.Equal(t, isPeerOverloaded, nameCount < maxSlowedNameCount, "%d names", nameCount)
+		require.Equal(t, test.isPeerOverloaded && test.isSaturated, nameCount < maxSlowedNameCount, "%+v: %d names", test, nameCount)
 	}
 }
 
