@@ -25,8 +25,8 @@ const (
 	fullBatchCount = 32
 	// joinedDatagramBytes that the kernel has joined cost as much as a lone datagram. A full batch then fits a socket buffer of the default size.
 	joinedDatagramBytes = 4 << 10
-	// delaySampleInterval is the period of the timer that measures the scheduling delay while the sockets are not muted.
-	delaySampleInterval = 4 * time.Millisecond
+	// minSampleInterval is the first period of the timer that measures the scheduling delay while the sockets are not muted. It then doubles.
+	minSampleInterval = 4 * time.Millisecond
 )
 
 // batching selects the interval. Only the loop goroutine uses it.
@@ -36,6 +36,8 @@ type batching struct {
 	schedulingDelay time.Duration
 	// interval is 0 unless the sockets are muted.
 	interval time.Duration
+	// sampleInterval replaces an interval of 0.
+	sampleInterval time.Duration
 	// timerDeadline is quic.Never unless the loop is waiting, and batching is allowed.
 	timerDeadline time.Duration
 	// datagramCount is the input since periodStart, the last expiry of the timer.
@@ -43,6 +45,10 @@ type batching struct {
 	datagramCount int
 	// arrivalGap is the smoothed time between two datagrams.
 	arrivalGap time.Duration
+}
+
+func newBatching(now time.Duration) batching {
+	return batching{sampleInterval: minSampleInterval, timerDeadline: quic.Never, periodStart: now, arrivalGap: maxBatchInterval}
 }
 
 func (b *batching) countMessage(byteCount int) { b.datagramCount += 1 + byteCount/joinedDatagramBytes }
@@ -62,21 +68,21 @@ func (b *batching) recordInput(startTime time.Duration) {
 	b.arrivalGap += (gap - b.arrivalGap) / 2
 	b.periodStart, b.datagramCount = startTime, 0
 	if b.interval = min((b.schedulingDelay-idleWakeUpDelay)*batchDelayFactor, b.arrivalGap*fullBatchCount, maxBatchInterval); b.interval < minBatchInterval {
-		b.interval = 0
+		b.interval, b.sampleInterval = 0, min(2*b.sampleInterval, maxBatchInterval)
 	}
 }
 
 // finishIteration returns when the next iteration is due, which is at the latest next.
 func (b *batching) finishIteration(now, next time.Duration) time.Duration {
 	if b.timerDeadline = quic.Never; now >= b.allowedUntil {
-		b.interval, b.schedulingDelay, b.arrivalGap, b.periodStart, b.datagramCount = 0, 0, maxBatchInterval, now, 0
+		*b = newBatching(now)
 		return next
 	}
 	return min(next, b.getPeriodEnd())
 }
 
 func (b *batching) getPeriodEnd() time.Duration {
-	return b.periodStart + cmp.Or(b.interval, delaySampleInterval)
+	return b.periodStart + cmp.Or(b.interval, b.sampleInterval)
 }
 
 // AllowBatching lets the loop delay its input until duration from now, while the process has to wait for a core. Only a handler may call it.

@@ -117,8 +117,9 @@ func TestLoopBatchesWakeUpsOnlyWhileAllowedAndWaitingForACore(t *testing.T) {
 		require.LessOrEqual(t, wakeUpCount, int(time.Second/maxBatchInterval)+1)
 		require.LessOrEqual(t, maxDelay, pathDelay+maxBatchInterval+sharedHostDelay)
 
-		_, maxDelay = f.measureSecond(0, period)
+		wakeUpCount, maxDelay = f.measureSecond(0, period)
 		require.Equal(t, pathDelay, maxDelay, "the host has an idle core")
+		require.LessOrEqual(t, wakeUpCount, int(time.Second/period+time.Second/maxBatchInterval)+2, "its samples add few wake-ups")
 
 		f.measureSecond(sharedHostDelay, period)
 		f.isBatchingAllowed.Store(false)

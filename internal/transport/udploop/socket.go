@@ -59,7 +59,7 @@ type Socket interface {
 	// Interrupt never blocks.
 	Interrupt()
 	// RunIteration is Interrupt for a caller that holds no lock. If the loop is waiting,
-	// it may call iterate once on the caller's goroutine, which saves a goroutine switch.
+	// it may call iterate up to twice on the caller's goroutine, which saves a goroutine switch.
 	RunIteration()
 	// Close must follow the return of Run.
 	Close() error

@@ -29,3 +29,15 @@ func TestBusyLoopSharesOneCoreWithBusyGoroutines(t *testing.T) {
 	})
 	require.Greater(t, iterationCount, 200)
 }
+
+func TestRunIterationServesAHandlerThatItsOutputHasLeftDue(t *testing.T) {
+	socket, _ := openSocket(t, "udp4", "127.0.0.1")
+	server, iterationCount := socket.(*systemSocket), 0
+	server.iterate = func() (deadline time.Time, isDone bool) { // As while Run waits.
+		iterationCount++
+		return time.Now().Add(time.Duration(iterationCount-1) * time.Hour), false
+	}
+	server.RunIteration()
+	require.Equal(t, 2, iterationCount)
+	require.False(t, server.HasWoken())
+}
