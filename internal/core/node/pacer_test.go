@@ -99,8 +99,8 @@ func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 		lateness    time.Duration // Before the partition.
 		isSaturated bool
 	}{{50 * time.Millisecond, true}, {50 * time.Millisecond, false}, {0, true}} {
-		m := nodetest.NewMesh(t, 2)
-		origin, lost, edge := m.Relays[0], m.Relays[1], m.AddRelay(node.Config{MeasureSaturation: func() bool { return test.isSaturated }})
+		m, config := nodetest.NewMesh(t, 0), node.Config{MeasureSaturation: func() bool { return test.isSaturated }}
+		origin, lost, edge := m.AddRelay(config), m.AddRelay(config), m.AddRelay(config)
 		m.AddLink(0, 2, true)
 		m.AddLink(1, 2, true)
 		lost.Publish(nodetest.GenerateNames(0, nameCount)...)
