@@ -37,6 +37,9 @@ The same 36 relays, side by side, with the seeds 5203 to 5205 and the threshold 
 | 5%: starts beside ends | 379, 313, 365 | 269, 229, 309 |
 | 5%: 5,000 ends | 217, 201, 241 | 195, 190, 220 |
 
+The final rule, at 5% with the seeds 6201 to 6204, took the starts from 448, 367, 348 and 317 ms to 407, 276, 264 and 228, and the ends from 235, 213, 221 and 214 to 202, 213, 206 and 215.
+Meshes with relays of 0.3 and of 0.4 passed at that loss, in one run each.
+
 **The first version harmed a link that was lossy and nearly full.** It stopped while the last round trip showed a queue, and so refilled that queue whenever it had drained. These are writes of 50 KB/s
 in virtual time, at a round trip of 200 ms and 5% loss. A write is late if it takes 20 ms more than the delay. Medians of 3 seeds, and of 20 for the last row.
 
@@ -50,5 +53,6 @@ A full link with a queue below 20 ms shows no delay, and drops mostly copies. It
 
 ## What remains
 
-- A flight above 40 KiB has no second copy, since three copies of a larger one overflow a link that has just been capped at 10 Mbit/s. `peak-loss` sends each storm at once, and so gains little: its ends took 1.6 times the floor and its starts 3.7 (one run, which passed).
+- A flight above 40 KiB has no second copy, since three copies of a larger one overflow a link that has just been capped at 10 Mbit/s. Storms that are sent at once therefore gain little.
+  With their two storms 3 s apart, `peak-loss` and `peak-link-capped` passed one run each, with starts at 3.7 and 3.8 times the floor. `production` had 3.7 too, so loss is not what limits them.
 - The copies leave back to back. The emulator's losses are independent, and a real network's often are not.
