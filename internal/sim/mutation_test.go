@@ -78,8 +78,10 @@ var optimizations = map[mutation.Rule]optimization{
 			return len(states) > 0 && states[0].IsAnnounced && table.GetTime()-states[0].HeardAt > time.Second
 		})
 	}, 1.5},
-	mutation.Hold: {"distances sent after an origin has drained", func() int {
-		return countDistances(1, func(s script) script { return s.stop(2000, "A") })
+	mutation.Hold: {"distances sent after the sessions of a killed origin have been reset", func() int {
+		return countDistances(1, func(s script) script {
+			return s.addFault(2000, resetSession, "B", "A").addFault(2000, resetSession, "E", "A").kill(2000, "A")
+		})
 	}, 1.5},
 	mutation.StampTimeout: {"distances sent after an origin has been cut off", func() int {
 		return countDistances(160, func(s script) script { return s.cut(2000, "A", "B").cut(2000, "A", "E") })
