@@ -13,9 +13,6 @@ import (
 const (
 	// maxBatchInterval keeps acknowledgements within QUIC's default max_ack_delay.
 	maxBatchInterval = 24 * time.Millisecond
-	// On an overloaded host the interval is overloadFactor times the scheduling delay, up to maxOverloadInterval.
-	overloadFactor      = 16
-	maxOverloadInterval = 100 * time.Millisecond
 	// minBatchInterval is the shortest that saves more wake-ups than its timer causes.
 	minBatchInterval = 2 * time.Millisecond
 	// idleWakeUpDelay is the scheduling delay that an idle core does not exceed.
@@ -37,8 +34,6 @@ type batching struct {
 	allowedUntil time.Duration
 	// schedulingDelay is the smoothed time from the expiry of the loop's timer to its iteration.
 	schedulingDelay time.Duration
-	// overloadDelay is the same with a higher limit on each sample.
-	overloadDelay time.Duration
 	// interval is 0 unless the sockets are muted.
 	interval time.Duration
 	// sampleInterval replaces an interval of 0.
@@ -67,14 +62,12 @@ func (b *batching) recordInput(startTime time.Duration) {
 		return
 	}
 	if startTime >= b.timerDeadline {
-		b.overloadDelay += (min(startTime-b.timerDeadline, 2*maxOverloadInterval/overloadFactor) - b.overloadDelay) / 2
 		b.schedulingDelay += (min(startTime-b.timerDeadline, maxDelaySample) - b.schedulingDelay) / 4
 	}
 	gap := (startTime - b.periodStart) / time.Duration(b.datagramCount+1)
 	b.arrivalGap += (gap - b.arrivalGap) / 2
 	b.periodStart, b.datagramCount = startTime, 0
-	limit := max(maxBatchInterval, min(b.overloadDelay*overloadFactor, maxOverloadInterval))
-	if b.interval = min((b.schedulingDelay-idleWakeUpDelay)*batchDelayFactor, b.arrivalGap*fullBatchCount, limit); b.interval < minBatchInterval {
+	if b.interval = min((b.schedulingDelay-idleWakeUpDelay)*batchDelayFactor, b.arrivalGap*fullBatchCount, maxBatchInterval); b.interval < minBatchInterval {
 		b.interval, b.sampleInterval = 0, min(2*b.sampleInterval, maxBatchInterval)
 	}
 }
@@ -86,14 +79,6 @@ func (b *batching) finishIteration(now, next time.Duration) time.Duration {
 		return next
 	}
 	return min(next, b.getPeriodEnd())
-}
-
-// postponeDeadline applies to the timers of connections, which would end a long interval.
-func (b *batching) postponeDeadline(deadline time.Duration) time.Duration {
-	if b.interval > maxBatchInterval {
-		return max(deadline, b.getPeriodEnd())
-	}
-	return deadline
 }
 
 func (b *batching) getPeriodEnd() time.Duration {
