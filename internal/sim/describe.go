@@ -24,6 +24,9 @@ const (
 	snapshotItem
 	forgetItem
 	expediteItem
+	_ // Outranked.
+	_ // Ranks.
+	stampRequestItem
 )
 
 const (
@@ -225,6 +228,8 @@ func (l *outputLog) logLeaseItems(items []byte) {
 			l.logChanges("snapshot", r)
 		case expediteItem:
 			l.logItem("expedite", "%s", s.getRelayName(r.ReadWord("origin ID")))
+		case stampRequestItem:
+			l.logItem("expedite", "one stamp of %s", s.getRelayName(r.ReadWord("origin ID")))
 		case forgetItem:
 			l.logItem("forget", "%s", s.getRelayName(r.ReadWord("origin ID")))
 		default:

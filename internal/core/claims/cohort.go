@@ -133,10 +133,13 @@ func (o *origin) getStampedAt(maxHops int) timing.Time {
 // GetOriginStamp returns the time as of which this relay knows the state of the publication.
 func (p *Publication) GetOriginStamp() timing.Time { return p.origin.getStampedAt(chain.MaxHops) }
 
+// maxStampRequestDelay is the delay of a path on which the second stamp of a slow publisher, requested up to a tick late, still starts it in time.
+const maxStampRequestDelay = 2 * timing.Tick
+
 // RequestEvidence expedites the stamps of the publication's origin. One stamp normally ends a wait for a gate, unless the path is long.
 func (p *Publication) RequestEvidence(gate timing.Time) {
 	o := p.origin
-	if p.getDetail().waitHandle == 0 || gate > o.table.clock.Now || !p.IsFresh(min(gate, p.GetHeardAt())) || o.isProxied || o.tree.GetDelay() >= timing.Tick {
+	if p.getDetail().waitHandle == 0 || gate > o.table.clock.Now || !p.IsFresh(min(gate, p.GetHeardAt())) || o.isProxied || o.tree.GetDelay() >= maxStampRequestDelay {
 		o.expediteStamps(gate)
 		return
 	}

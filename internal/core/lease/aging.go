@@ -36,7 +36,7 @@ func (p *Peer) HasAgingStamps() bool { return p.hasAgingStamps }
 // HasUrgentOutput reports whether anything has become due that the peer must act on at once.
 // One that expedites stamps for this relay needs each heartbeat, since it dates none later than the last.
 func (p *Peer) HasUrgentOutput() bool {
-	return p.HasUrgentStamps() || p.hasUrgentSets || len(p.expeditedSets) > 0 || p.table.clock.Now < p.expeditesUntil
+	return p.HasUrgentStamps() || p.hasFirstRequest || p.hasUrgentSets || len(p.expeditedSets) > 0 || p.table.clock.Now < p.expeditesUntil
 }
 
 // HasRestoredEvidence reports whether the output since the last AppendChanges began has a stamp of a set for which the peer had no fresh one.

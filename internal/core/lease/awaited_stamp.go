@@ -10,7 +10,7 @@ import (
 )
 
 // A gate is normally passed by the first stamp from its time on. To expedite the set would send a dozen more to every relay, each in a
-// packet of its own. A relay therefore asks its parent for that one stamp, and expedites the set only if its stamps stop meanwhile.
+// packet of its own. A relay therefore asks its parent for that one stamp. If the tree is broken, expediteStalledSets notices.
 
 // driftAllowance exceeds what the dating of a link loses to clock drift while a stamp is awaited.
 const driftAllowance = time.Millisecond
@@ -35,7 +35,10 @@ type stampWaiter struct {
 // awaitedOutput is what the next AppendStamps or AppendAwaitedStamps of one link must include.
 type awaitedOutput struct {
 	stampRequests, awaitedSets []*Set
-	clockOffset                time.Duration // The latest Dating.Offset.
+	// hasFirstRequest lets stampRequests leave with AppendChanges, which is not throttled. The first
+	// request for a set must reach its origin before the tick whose stamp could pass the gate.
+	hasFirstRequest bool
+	clockOffset     time.Duration // The latest Dating.Offset.
 }
 
 // AwaitStamp asks for a stamp from gate or later, which must not be in the future.
@@ -64,11 +67,12 @@ func (s *Set) requestStamp(heardAt timing.Time) {
 		t.stampWaits = append(t.stampWaits, s.waits)
 	}
 	if w := s.waits; heardAt > t.summaries[s.index].heardAt && (heardAt > w.requestedAt || parent != w.parent) && !s.IsLocal() {
+		parent.hasFirstRequest = parent.hasFirstRequest || parent != w.parent
 		if w.requestedAt, w.parent = max(w.requestedAt, heardAt), parent; !slices.Contains(parent.stampRequests, s) {
 			parent.stampRequests = append(parent.stampRequests, s)
 			t.expediteRequestCount++
-			parent.wake()
 		}
+		parent.wake()
 	}
 }
 
@@ -142,10 +146,10 @@ func (t *Table) reviewStampWaits() {
 	})
 }
 
-// repeatStampRequest follows a gate that lasts: that of a slow publisher, or one behind a tree that has changed or is broken.
+// repeatStampRequest follows a gate that lasts: that of a slow publisher, or one behind a tree that has changed.
 func (s *Set) repeatStampRequest() {
 	t, heardAt := s.table, s.waits.gate
-	if !s.mayRequestStamp() || t.clock.Now-s.renewedAt > 2*timing.Tick && !t.isOverloaded {
+	if !s.mayRequestStamp() {
 		s.ExpediteUntil(t.clock.Now + timing.StampTimeout)
 		return
 	}
@@ -155,7 +159,9 @@ func (s *Set) repeatStampRequest() {
 	s.requestStamp(heardAt)
 }
 
-func (o *awaitedOutput) hasAwaitedOutput() bool { return len(o.stampRequests)+len(o.awaitedSets) > 0 }
+func (o *awaitedOutput) hasAwaitedOutput() bool {
+	return len(o.awaitedSets) > 0 || len(o.stampRequests) > 0 && !o.hasFirstRequest
+}
 
 // AppendAwaitedStamps is AppendStamps for the sake of HasUrgentStamps. It leaves the other stamps to the heartbeat if only single ones are awaited.
 func (p *Peer) AppendAwaitedStamps(output []byte, dating Dating) []byte {
@@ -165,7 +171,8 @@ func (p *Peer) AppendAwaitedStamps(output []byte, dating Dating) []byte {
 	return p.appendAwaitedOutput(output, dating)
 }
 
-func (p *Peer) appendAwaitedOutput(output []byte, dating Dating) []byte {
+// appendStampRequests repeats a request whose time has not come. The parent dates no stamp later than this relay's last output.
+func (p *Peer) appendStampRequests(output []byte) []byte {
 	for _, s := range p.stampRequests {
 		if s.waits != nil {
 			var valueOffset int
@@ -173,6 +180,15 @@ func (p *Peer) appendAwaitedOutput(output []byte, dating Dating) []byte {
 			output = field.FinishItem(binary.AppendVarint(output, s.waits.requestedAt.Microseconds()), valueOffset)
 		}
 	}
+	p.stampRequests = slices.DeleteFunc(p.stampRequests, func(s *Set) bool { return s.waits == nil || s.waits.requestedAt <= p.table.clock.Now })
+	if p.hasFirstRequest = false; len(p.stampRequests) > 0 {
+		p.wake()
+	}
+	return output
+}
+
+func (p *Peer) appendAwaitedOutput(output []byte, dating Dating) []byte {
+	output = p.appendStampRequests(output)
 	for _, s := range p.awaitedSets {
 		if heardAt := p.table.summaries[s.index].heardAt; !s.isRemoved && p.views[s.index].isBound && heardAt > p.views[s.index].exchangedAt {
 			w := stampWriter{output: output, dating: dating}
@@ -183,6 +199,6 @@ func (p *Peer) appendAwaitedOutput(output []byte, dating Dating) []byte {
 			output = w.finishItem()
 		}
 	}
-	p.stampRequests, p.awaitedSets = slices.Delete(p.stampRequests, 0, len(p.stampRequests)), slices.Delete(p.awaitedSets, 0, len(p.awaitedSets))
+	p.awaitedSets = slices.Delete(p.awaitedSets, 0, len(p.awaitedSets))
 	return output
 }

@@ -83,15 +83,6 @@ func TestGateOfASlowPublisherCostsASecondStamp(t *testing.T) {
 	require.Equal(t, []int{linkCount, 0, 0, 0, linkCount, 0, 0}, messageCounts)
 }
 
-func TestGateExpeditesASetWhoseStampsHaveStopped(t *testing.T) {
-	p, last := newAwaitingPath(t, 2, func(int) bool { return true })
-	for _, isExpected := range []bool{false, true} {
-		p.clock.Now += timing.Tick - time.Millisecond
-		last.Tick()
-		require.Equal(t, isExpected, last.set.IsExpedited())
-	}
-}
-
 func TestStampRequestFollowsANewParent(t *testing.T) {
 	p, last := newAwaitingPath(t, 2, func(int) bool { return true })
 	p.links[1].reverse().sendUrgentOutput(t)
@@ -99,8 +90,21 @@ func TestStampRequestFollowsANewParent(t *testing.T) {
 	direct.receiver.SupportsStampRequests = true
 	last.set.SetRoute(direct.receiver, 1, 0)
 	last.Tick()
-	require.Equal(t, 1, direct.reverse().sendUrgentOutput(t))
+	require.Zero(t, direct.reverse().sendUrgentOutput(t), "a first request needs no message, which could be throttled")
 	require.True(t, p.origin.IsLocalSetExpedited())
+}
+
+func TestLaterRequestsForASetShareAMessage(t *testing.T) {
+	p, last := newAwaitingPath(t, 1, func(int) bool { return true })
+	upstream := p.links[0].reverse()
+	require.Zero(t, upstream.sendUrgentOutput(t))
+	for range 100 {
+		p.clock.Now += 100 * time.Microsecond
+		last.set.AwaitStamp(p.clock.Now)
+		require.Empty(t, upstream.sender.AppendChanges(nil, lease.Dating{}))
+	}
+	require.Equal(t, 1, upstream.sendUrgentOutput(t))
+	require.EqualValues(t, 2, last.CountExpediteRequests())
 }
 
 func TestRequestForAStampCrossesARelayOfAnEarlierVersion(t *testing.T) {
@@ -120,7 +124,7 @@ func TestAwaitedStampLeavesTheOthersToTheHeartbeat(t *testing.T) {
 	d.from.StampLocalSet(-timing.Tick * 3)
 	d.sendHeartbeat(t)
 	const request = "\x19\x13" + "\x00\x00\x00\x00\x00\x00\x00\x01" + "\x00\x00\x00\x00\x00\x00\x00\x07" + "\xc0\xde\x1f" // 260,000 µs.
-	require.Equal(t, []byte(request), d.receiver.AppendAwaitedStamps(nil, lease.Dating{}))
+	require.Equal(t, []byte(request), d.receiver.AppendChanges(nil, lease.Dating{}))
 	require.NoError(t, d.sender.HandleStamps([]byte(request)))
 	p.links[0].reverse().sendUrgentOutput(t)
 	p.clock.Now += timing.Tick
