@@ -85,6 +85,16 @@ func TestStartAfterACutOfALongPathThroughTheReleaseIsRarelyLate(t *testing.T) {
 	}
 }
 
+// With a probe every two ticks, the publisher stays slow for good with about one seed in 400, such as the first.
+func TestProbesLetASlowPublisherOfTheReleaseRecover(t *testing.T) {
+	if !isReleaseAvailable() {
+		t.Skip("the schedule needs the build tag release")
+	}
+	recorded := generateSlowStandby(1857)
+	generate := func(offset uint64) Schedule { return Schedule{Seed: recorded.Seed + offset, Trace: recorded.Trace} }
+	require.NoError(t, findFirstFailure(generate, 100))
+}
+
 func TestStartDuringALossyReconnectionIsTimely(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "late-starts/reconnection", 500))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
@@ -33,6 +34,20 @@ func TestRecordedSchedulesPass(t *testing.T) {
 // Each of these schedules fails with 1 to 3% of its seeds. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestRecordedSchedulesOfKnownIssues(t *testing.T) {
 	runRecordedSchedules(t, "open", 3000, func(t *testing.T, violation error) { testsupport.ExpectFailure(t, violation) })
+}
+
+// The name ends 4.4 s after its publisher has left, as condition 3 allows. The checker counts from the cut, since it takes no draining origin for reachable.
+func TestCheckerAcceptsEvidenceFromADrainingOriginAfterACut(t *testing.T) {
+	recorded := readRunnableSchedule(t, filepath.Join("testdata", "recorded", "heal-during-a-drain.jsonl"))
+	const seedCount = 300
+	failingSeeds := runBatch(func(seed uint64) Schedule { return Schedule{Seed: seed, Trace: recorded.Trace} }, seedCount, seedCount).failingSeeds
+	var violation error
+	if seeds := failingSeeds[check.Stale]; len(seeds) > 0 {
+		violation = fmt.Errorf("the seeds %v have a stale name", seeds)
+	}
+	delete(failingSeeds, check.Stale)
+	require.Empty(t, failingSeeds)
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestTakeoverStartsNoNameAfterBothDepartures(t *testing.T) {

@@ -23,9 +23,13 @@ const maxProbedRoutes = 32
 type releaseState struct {
 	provenRoutes []*provenRoute
 	areProofsDue bool // They do not wait for the heartbeat.
-	// repeatedSets are probed again at nextRepeatAt, for as long as they are expedited.
-	repeatedSets []*lease.Set
-	nextRepeatAt timing.Time
+	repeatedSets []repeatedSet
+}
+
+// repeatedSet is probed again for as long as it is expedited.
+type repeatedSet struct {
+	set                   *lease.Set
+	requestedAt, probedAt timing.Time
 }
 
 // provenRoute is the proxy members for the claims of one route.
@@ -182,25 +186,33 @@ func (p *Peer) AppendProbes(probes []control.Probe) []control.Probe {
 // ticks only for a probe, and a lost proof blocks the next ones until later packets reveal the loss. A long path has no time
 // for either wait, so a mesh that has one repeats its probes in each stamp round.
 func (p *Peer) takeProbedSets() []*lease.Set {
-	t, state, requested := p.table, &p.release, p.leases.TakeExpeditedSets()
-	state.repeatedSets = slices.DeleteFunc(state.repeatedSets, func(set *lease.Set) bool {
-		return t.isLate || set.IsRemoved() || !set.IsExpedited() || slices.Contains(requested, set)
-	})
-	repeated := state.repeatedSets
-	if len(requested) > 0 && !t.isLate && t.HasLongPath() {
-		state.repeatedSets = append(state.repeatedSets, requested...)
-	}
-	if t.clock.Now < state.nextRepeatAt {
-		return requested
-	}
-	state.nextRepeatAt = t.clock.Now + timing.Resolution
-	for _, set := range repeated {
-		// A stamp between ticks can pass the last answer of a slow publisher, which such an origin then never finds timely again.
-		if !set.Owner.(*origin).hasSlowMember() {
-			requested = append(requested, set)
+	t, state, sets := p.table, &p.release, p.leases.TakeExpeditedSets()
+	now := t.clock.Now
+	state.repeatedSets = slices.DeleteFunc(state.repeatedSets, func(r repeatedSet) bool { return t.isLate || r.set.IsRemoved() || !r.set.IsExpedited() })
+	if len(sets) > 0 && !t.isLate && t.HasLongPath() {
+		for _, set := range sets {
+			if !slices.ContainsFunc(state.repeatedSets, func(r repeatedSet) bool { return r.set == set }) {
+				state.repeatedSets = append(state.repeatedSets, repeatedSet{set: set, requestedAt: now, probedAt: timing.Never})
+			}
 		}
 	}
-	return requested
+	for index := range state.repeatedSets {
+		r := &state.repeatedSets[index]
+		requestIndex := slices.Index(sets, r.set)
+		isDue := requestIndex >= 0 || now-r.probedAt >= timing.Resolution
+		if r.set.Owner.(*origin).hasSlowMember() {
+			// A probe makes such an origin stamp, which can pass the last answer of a slow publisher. That becomes
+			// live again only after a round trip without one, so a lasting request leaves such pauses.
+			isDue = requestIndex >= 0 && (now-r.requestedAt < timing.FreshAge || now-r.probedAt >= timing.SlowPublisherAge)
+		}
+		if requestIndex >= 0 {
+			sets = slices.Delete(sets, requestIndex, requestIndex+1)
+		}
+		if isDue {
+			r.probedAt, sets = now, append(sets, r.set)
+		}
+	}
+	return sets
 }
 
 func (o *origin) hasSlowMember() bool {
