@@ -60,7 +60,29 @@ The p99 of a quiet mesh's starts was 177 to 179 ms against 180, and that of its 
 - **40 ms** saved few wake-ups, since QUIC's timers then end the sleep.
 - **12 ms**, in a run of ten storms that alternated the settings: 599 and 1,144 ms, against 494 and 417. A full batch of 16 datagrams gave 508 and 1,031, and a factor of 24 gave 477 and 574.
 - The first build spun whenever an iteration outlasted its period, and took 21 s for the cold table.
-- Alternating settings within one run has a trap: storms that come 15 s or more after the first are slower with every setting (ends at 2.4 to 2.7 times the floor, not 1.5 to 1.6). That is the retention of ended publications, but it was not profiled.
+- Alternating settings within one run has a trap: storms that come 15 s or more after the first are slower with every setting (ends at 2.4 to 2.7 times the floor, not 1.5 to 1.6). The time matches the retention of ended publications, but it was not profiled.
+
+## Two trade-offs
+
+**Longer intervals on an overloaded host** (commit 3c7c03ec, reverted): 16 times the wait for a core, up to 100 ms. Acknowledgements left before the sleep, and QUIC's timers waited too;
+without that they ended each sleep after 30 ms, and nothing changed. The settings alternated between the storms of one run. Cells are the starts' p99 in ms.
+
+| Workload | 24 ms | Long |
+| --- | --- | --- |
+| 6,000 starts and 6,000 ends in 1.5 s, `tiered` | 1,357; 785 | 489, and 774 with a factor of 8 |
+| 5,000 and 5,000 at once, 1,000 relays on `tiered` | 1,656; 1,378 | 956; 1,508, and 1,159; 1,454 with a limit of 50 ms |
+
+It helps where gateways starve, and the ends were no faster. But a gateway's probe timeouts rose from about 7 a second to between 13 and 39, a paced connection would send one burst per interval,
+and an expiry could wait 100 ms. It needs a negotiated acknowledgement delay first.
+
+**A faster filter** of the wait (half of each sample instead of a quarter, and samples of at most 1 ms instead of 2) ends batching sooner.
+
+| Workload | No batching | Kept | Faster |
+| --- | --- | --- | --- |
+| 4,500 ends at once, `regional` | 252; 269 | 286; 279 | 270; 264 |
+| The starts of 3,800 starts and ends in 1.4 s, `tiered` | | 309; 442; 321 | 259; 586; 422 |
+
+So **batching costs a storm of ends alone up to 8%** where the host can just serve it; two other comparisons showed no cost (273 and 273 ms) and a gain (276 and 312). The starts decided.
 
 ## Urgent output
 
@@ -72,3 +94,5 @@ decrypted before any timer, which keeps a timeout from preceding the input that 
 - The origin's own batch costs each event 12 ms (24 at p90), a quarter of the median excess over the floor. A publisher's packet cannot be told from an acknowledgement without waking for it.
 - An edge now runs 0.6 ms per wake-up. Of the edges' 54 core-seconds in the storm's 4 s, 31 are the core's work per name and origin, 5 the scheduler and `epoll`, and 11 packets. No interval removes the first.
 - A storm that comes at once is bound by CPU time: `production` takes 13 core-seconds with the lab, which is 0.4 s of 32 cores.
+- At 1,000 relays on `tiered`, the last starts of such a storm wait for gateways that are always runnable and get a fifth of a core. A wrong guess was that the edges meanwhile review origins in vain.
+  From 0.6 to 1.3 s after a second storm they took 11.3 core-seconds: 5.5 to read claims, 4.2 of those on v1 links, and 1.8 of them in the growth of the name index.
