@@ -34,9 +34,11 @@ func (a *Announcer) getRecoveryDeadline(heardAt timing.Time) timing.Time {
 
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.
 // One that takes over needs no confirmation by then: if the older one started instead, it would take over again, for as long as its confirmations are that slow.
+// It needs no route either once it has passed its gate, since that evidence has come over a path whose claim is only late.
 // That relies on the origin to report an end that waits in the client, so one whose stamps have stopped gets no such credit.
 func (a *Announcer) isOnlyLate(p *claims.Publication) bool {
 	heardAt := p.GetHeardAt()
 	isConfirmed := !p.IsSilent() && !p.IsUnconfirmed() || a.takeovers.Contains(p.Index)
-	return p.IsRouted() && isConfirmed && !p.IsOriginStalled() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p.GetOwnGate())
+	hasPath := p.IsRouted() || a.takeovers.Contains(p.Index) && hasPassedGate(p, heardAt, a.adjustGate(p.GetEvidenceGate()))
+	return hasPath && isConfirmed && !p.IsOriginStalled() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p.GetOwnGate())
 }
