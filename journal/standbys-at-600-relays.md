@@ -20,7 +20,7 @@ The runs of seed 41001 were not in alternating order, and other work used up to 
 | | 41003 | This | 9.3 | 282 | 11.9 | 231,855 false ends, 229,013 missing |
 
 - No run had a reappearance or a stale name, but neither had those of 0.4, so they do not show that the gap removes them.
-- **The cold table costs about half as much again as in 0.4, and steady operation a fifth to a third more.** Neither is profiled.
+- **The cold table costs about half as much again as in 0.4, and steady operation a fifth to a third more.** [A later profile](cold-table-cost.md) has the cause of the first.
 - With a quarter of standbys, that takes the table beyond 8 s. In seed 41002 all false ends were in the cold table, where a takeover that late counts as one. On that seed this version is worse than 0.4.
 - The 80 excess restarts are not traced.
 
