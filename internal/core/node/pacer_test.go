@@ -99,8 +99,15 @@ func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 		lateness    time.Duration // Before the partition.
 		isSaturated bool
 	}{{50 * time.Millisecond, true}, {50 * time.Millisecond, false}, {0, true}} {
-		m, config := nodetest.NewMesh(t, 0), node.Config{MeasureSaturation: func() bool { return test.isSaturated }}
-		origin, lost, edge := m.AddRelay(config), m.AddRelay(config), m.AddRelay(config)
+		m := nodetest.NewMesh(t, 0)
+		for range 3 {
+			callCount := 0 // The first result covers the load before the partition.
+			m.AddRelay(node.Config{MeasureSaturation: func() bool {
+				callCount++
+				return test.isSaturated || callCount == 1
+			}})
+		}
+		origin, lost, edge := m.Relays[0], m.Relays[1], m.Relays[2]
 		m.AddLink(0, 2, true)
 		m.AddLink(1, 2, true)
 		lost.Publish(nodetest.GenerateNames(0, nameCount)...)
@@ -125,21 +132,31 @@ func TestLateRelaySlowsBulkWorkBesideAStarvedPeer(t *testing.T) {
 		output.EditFrame = func(frame *control.Frame) { frame.IsOverloaded = test.isPeerOverloaded }
 		runLateTicks(m, 40*time.Millisecond, 2*time.Second)
 		output.IsCut = true
-		runLateTicks(m, 40*time.Millisecond, 3*timing.Tick)
+		runLateTicks(m, 40*time.Millisecond, 4*timing.Tick) // Three to miss a heartbeat, and one to measure the saturation.
 		nameCount := measureLateTransfer(m)
 		require.Equal(t, test.isPeerOverloaded && test.isSaturated, nameCount < maxSlowedNameCount, "%+v: %d names", test, nameCount)
 	}
 }
 
-func TestStormOfEndsDefersNoStartOnASharedHost(t *testing.T) {
-	m := nodetest.NewPath(t, 2, false)
-	origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 200)
-	origin.Publish(names...)
-	runLateTicks(m, 20*time.Millisecond, time.Second)
-	origin.Unpublish(names...)
-	origin.Publish("started")
-	require.Equal(t, 1, edge.CountAnnounced())
-	require.NotNil(t, edge.FindAnnounced("started"))
+func TestBurstOfEndsDefersStartsOnceAndOnlyOnASharedHost(t *testing.T) {
+	for _, test := range []struct {
+		lateness   time.Duration
+		endCount   int
+		isDeferred bool
+	}{{0, 600, false}, {20 * time.Millisecond, 600, true}, {20 * time.Millisecond, 300, false}} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 2*test.endCount)
+		origin.Publish(names...)
+		runLateTicks(m, test.lateness, time.Second)
+		origin.Unpublish(names[:test.endCount]...)
+		require.Equal(t, test.endCount, edge.CountAnnounced())
+		origin.Publish("first")
+		require.Equal(t, test.isDeferred, edge.FindAnnounced("first") == nil, "%+v", test)
+		m.AdvanceTime(timing.Tick)
+		origin.Unpublish(names[test.endCount:]...)
+		origin.Publish("second")
+		require.Equal(t, 2, edge.CountAnnounced(), "%+v", test)
+	}
 }
 
 func TestRepeatedStallsAloneDeferNoStart(t *testing.T) {
