@@ -94,11 +94,11 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 }
 
 func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
-	const nameCount = 5000
+	const nameCount, startCount = 5000, 1500 // The starts fill just over one quantum.
 	for _, test := range []struct {
-		lateness    time.Duration // Before the partition.
-		isSaturated bool
-	}{{50 * time.Millisecond, true}, {50 * time.Millisecond, false}, {0, true}} {
+		lateDuration time.Duration // From the start of the partition.
+		isSaturated  bool
+	}{{2250 * time.Millisecond, true}, {2250 * time.Millisecond, false}, {0, true}} {
 		m := nodetest.NewMesh(t, 0)
 		for range 3 {
 			callCount := 0 // The first result covers the load before the partition.
@@ -111,14 +111,15 @@ func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 		m.AddLink(0, 2, true)
 		m.AddLink(1, 2, true)
 		lost.Publish(nodetest.GenerateNames(0, nameCount)...)
-		runLateTicks(m, test.lateness, time.Second)
+		runLateTicks(m, 50*time.Millisecond, time.Second)
 		lost.GetEndpoint(edge).Disconnect()
-		m.AdvanceTime(timing.FreshAge)
-		origin.Publish(nodetest.GenerateNames(nameCount, nameCount)...)
-		m.AdvanceTime(timing.Tick)
-		require.Equal(t, test.lateness > 0 && test.isSaturated, edge.Announcer.GetStatistics().StartCount < 2*nameCount, "%+v", test)
+		runLateTicks(m, 50*time.Millisecond, test.lateDuration)
+		m.AdvanceTime(timing.FreshAge - test.lateDuration)
+		origin.Publish(nodetest.GenerateNames(nameCount, startCount)...)
+		m.AdvanceTime(3 * timing.Tick)
+		require.Equal(t, test.lateDuration > 0 && test.isSaturated, edge.Announcer.GetStatistics().StartCount < nameCount+startCount, "%+v", test)
 		m.AdvanceTime(4 * time.Second)
-		require.EqualValues(t, 2*nameCount, edge.Announcer.GetStatistics().StartCount)
+		require.EqualValues(t, nameCount+startCount, edge.Announcer.GetStatistics().StartCount)
 	}
 }
 
