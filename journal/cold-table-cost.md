@@ -39,7 +39,7 @@ No claim travels twice: the links of 1,000 relays carried 94 million messages, f
 | A changed name is queued without its siblings, and reports are prefetched (718f5446). | The same: `reportWoken`, and the rest of `reportBatchedChanges` | 14.7 | 8.4 |
 | These three together | The same: `Review` | 75.6 | 46.5 |
 | Readiness compares counts first (718f5446). | 1,000 relays: `CheckCompletion` | 8.3 | 0.6 to 0.8; no gain with standbys |
-| The index is sized by the live sets (718f5446). | | | No gain showed. Its page faults dominate, and it saves at most half of those. |
+| The index is sized by the live sets (718f5446). | 120,000 names: MiB that a relay allocates for it | 4.0 | 2.1; no gain in CPU time showed |
 | Queued versions stay encoded, and a set grows once for them (923b74e3). | 1,000 relays: `queueVersion` | 10.2 | 0.9 |
 | A watcher queues runs of indexes (fd66d495). | 1,000 relays: `queueStart` | 3.3 | 1.3 |
 | Freeing prefetches records, names and index slots (7e37c11b). | 5,000 tombstones at 72 relays, µs each | 1.4 | 1.1 |
@@ -75,21 +75,26 @@ The excess restarts had two causes: [equal IDs](bugs/equal-ids-restart-twice-beh
 | 718f5446 with e0c792ac | 5203 | 454 | 14.3 | 42,510 | 2.8 |
 | Also 923b74e3 and fd66d495 | 5203 | 438 | 12.9 | 1,539 | Not run |
 | 7e37c11b, while other work used two cores | 6102 | 492 | 16.6 | 1,719 | 2.8 |
+| 7da36252, while other work used about one | 5203 | 415 | 14.7 | 0 | 2.995 |
+
+Only the last run passed the checker, and with no margin. Another run between 718f5446 and 7e37c11b had starts of 3.2 s, and one had 50,327 false ends.
 
 ## What stands in the way
 
 - **10 s at 1,000 relays.** The host is full. The last 11.3 s of the fastest run had 350 core-seconds, of which 84 were the lab's, 47 page faults and about 70 QUIC and the kernel's sockets.
   Claims in and out, the announcer and the watcher took about 80 without their page faults, which is 0.7 µs per name and relay. All of a relay's work in that time was 2.2 µs, against a roofline of 0.5.
   No function of the core has over 1.3%. A name crosses a v1 link in 125 bytes and reaches the observer in 115, as moq-lite-04 requires.
+- **The index doubles at once.** A storm that took the records of 1,000 relays past 49,152 spent 1.8 of their edges' 11 core-seconds on that, mostly in page faults.
 - **False ends at 1,000 relays.** For the first seconds all relays are runnable. A gateway with 190 links stayed on one crowded core for 6 s and got 2 to 3% of it, while most gateways had 15 to 48%.
-  Its links were suspended, and leases expired at it or behind it. The pause of its neighbors (08e2fcb1) is the only remedy so far, and the last run above had it.
+  Its links were suspended, and leases expired at it or behind it. The pause of its neighbors (08e2fcb1) is the only remedy so far, and the last two runs above had it.
 
-## Not built
+## Not built, or not kept
 
 | Option | Reason |
 | --- | --- |
 | Holding a first start while a higher ID lacks its claim | No relay can tell a contested name before that claim. Under a backlog every start would wait for the slowest claim of the storm, which makes timely starts late. A hold from an age of 3 s would spare no name that started earlier. |
 | Holding a lone publication that its origin marks as a standby | The origin learns of the newer claim no sooner than the others do. |
+| Prefetching only the records and names in a sweep | Built, without the index slots: 6.9 to 6.7 core-seconds at 600 relays. The kept form was measured only at 72. |
 | Encoding a chain once for all its claims on v1 | All hop lists together took 1.7 of 465. |
 | Classifying a run of claims by one member's age | `getClass` took 5.5 of 322 at 1,000 relays, and join times do not follow the log's order after a move. |
 | Collecting more often during a table | It would only suit a machine with expensive fresh pages. |
