@@ -1,0 +1,62 @@
+# Protecting ends without holding starts
+
+A late relay pauses its bulk work, so that ends and stamps find a short run queue ([the first design](overload.md)). At cd6d6e41 the starts of `uneven-storm` had a p99 of 3,137 ms, 18 times the floor,
+beside cores that were often idle. Any lease within 2 s of its expiry selected the strict pause, and with 4% of silent departures one always is.
+
+Figures are single runs on 32 cores unless stated. A log line per tick and relay recorded the lateness and which condition held. The *overload cases* have 120 relays on 2 cores: long names with
+a partition, silent departures in a storm, and a rolling upgrade. Eight ran side by side, also with 150 or 170 relays. Other work changed the relays' cost meanwhile, so only the runs of one batch compare well.
+
+## What each change gains
+
+| Change | Without | With |
+| --- | --- | --- |
+| No pause for a silent publisher, none without a deadline, and no deferral of starts behind a storm of ends (dd0be864). The three were not measured apart at full size. | `uneven-storm`: 3,137 ms, failed | 1,174 ms, passed. No stamp was late in that storm. |
+| An overloaded relay uses the whole expiry lead of 750 ms. | Stale names in 2 of 5 overload runs: 2 and 1, both at hubs | None in 8 runs |
+| Under a backlog, a round with a tick or an end leaves out its bulk work. | Long names on 170 relays: 8 stale | 1 and 0. That is weak evidence. |
+| A relay pauses beside an overloaded peer that has missed a heartbeat. | False ends in the cold table of 1,000 relays: 42,510 and 1,539 | 0. Another machine had none either. |
+| The 1 s pause before a partition expires is left out on an idle host. | Late starts: 4,682 in `peak-region-cut`, 6,020 in `peak-origin-killed` | None in `peak-region-cut`. `peak-origin-killed` passed without that pause, and was not run with the final condition. |
+| A relay pauses for another one only on a saturated host. | 36 relays with [imitated steal time](bugs/pause-for-another-host.md): 5,831 ms | 1,014 ms |
+
+`FindExpiries` no longer renews leases from the marks of moves, which scanned an origin's log once per cohort. It reads the log once, and only for an unreachable origin while marks exist. That was not timed.
+
+## What failed
+
+- **The pause for the stamps alone, with the old lead.** A hub with 20 links and a peak of 80 ms had no lead at all, since the estimate is rounded down to ticks. The old pause had hidden that.
+- **Lateness and a backlog of claims as the condition of the 1 s pause** (08e2fcb1, replaced by c705dab7). `peak-region-cut` passed, but long names on 170 relays had 10,514 to 144,562 stale names in five runs, where cd6d6e41 had none.
+  Relays without a backlog of their own are most of a host's load. Lateness was the wrong signal in both directions, and the processors' idle time answers the actual question.
+- **Saturation alone as that condition** (c705dab7): 984 late starts in `peak-region-cut`, and 199 once the first reading, which covers the cold table, was ignored. The probable cause is that the distances of the cut fill the processors for a tick. The relay must now be late too.
+- **Counting the names of reachable origins with late stamps towards that pause:** 0, 0 and 11 stale names on 170 relays, against 0 without.
+- **No 1 s pause at all.** It passed twice, in a batch whose storm had ended before the partition expired, with ends of up to 4,956 ms against 4,531.
+- **No pause for queued ends:** 0 and 1 stale names on 170 relays. It stays, although the end of a takeover sets it off in a cold table.
+- **One log file for 600 processes.** That run of `peak-region-cut` had 1.6 million false ends. With a file per process, and with the batching of wake-ups, it had none. The two causes were not separated.
+
+## What stays
+
+| Rule | Reason |
+| --- | --- |
+| `linksPerStormTick` | Two runs of silent departures on 170 relays passed without it. They cannot produce its case, a storm that begins at the expiry, which its test does. |
+| `forwardLeases` | One run without it passed and one failed, as did those with it. That confirms nothing. |
+| The budget of visits | The next round follows at once, so it adds latency only during a pause. |
+
+## Ends beside starts
+
+Deleting the deferral of starts was wrong for a storm that comes at once: the ends of `production` beside its starts took 2.7 times the floor, against 2.2 for version 0.4.
+Four meshes of 150 relays on 8 cores each ran side by side, with three storms of 5,000 ends and 5,000 starts. Cells are the p99 over the floor.
+
+| Deferral | Ends | Starts |
+| --- | --- | --- |
+| None (dd0be864) | 2.04; 2.18; 2.09 | 3.33; 2.44; 2.44 |
+| 100 ms from 64 ends | 1.91; 1.72; 1.83 | 3.26; 3.05; 3.28 |
+| 100 ms from 512 ends | 1.89; 1.86; 1.85 | 2.49; 2.86; 2.67 |
+| **200 ms from 512 ends** | 1.44; 1.50; 1.45 | 4.39; 3.08; 2.88 |
+
+Ends come first, so the last was kept. The 512 ends must arrive within 100 ms, and `uneven-storm` has about 250 in that time. That scenario was not run again afterwards.
+In the second storm of `peak-region-cut` on 600 relays, ends and starts then took 1.7 and 3.5 times the floor, against 2.4 and 2.8 without the deferral, and 1.9 and 4.2 at cd6d6e41 with another seed.
+
+## What stands in the way
+
+- **Starts beside ends miss twice the floor with any order.** Without the deferral they took 2.4 times or more, and the ends over 2. Both wait for the same cores, so only less CPU time per name helps. With the deferral, 200 ms and the floor alone exceed the target.
+- **Beyond the overload cases, more names are stale than before.** At their own size the final rules had no stale name, false end or reappearance in five runs, like cd6d6e41 in three.
+  With 170 relays, long names had 9, 12 and 37 stale names, up to 0.54 s late. Builds with nearly the same rules had 0 to 21 in seven runs, and cd6d6e41 had none in three. One of three such upgrades of 150 relays had 72, 13 ms late, and cd6d6e41 none of two.
+  The stale names that were examined had left just before the partition, and expired with their origins' tables. Up to 890,000 ends were then written within a second, against 685,000 to 771,000 for cd6d6e41, whose constant pause had started fewer names.
+  That is the probable cause, and was not confirmed. No test in virtual time shows it.
