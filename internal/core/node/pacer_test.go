@@ -144,7 +144,7 @@ func TestBurstOfEndsDefersStartsOnceAndOnlyOnASharedHost(t *testing.T) {
 		lateness   time.Duration
 		endCount   int
 		isDeferred bool
-	}{{0, 600, false}, {20 * time.Millisecond, 600, true}, {20 * time.Millisecond, 300, false}} {
+	}{{0, 1100, false}, {20 * time.Millisecond, 1100, true}, {20 * time.Millisecond, 600, false}} {
 		m := nodetest.NewPath(t, 2, false)
 		origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 2*test.endCount)
 		origin.Publish(names...)
