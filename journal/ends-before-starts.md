@@ -53,6 +53,7 @@ Four meshes of 150 relays on 8 cores each ran side by side, with three storms of
 Ends come first, so 200 ms were kept. The ends must arrive within 100 ms, and `uneven-storm` has about 250 in that time, or more after a stall.
 With a threshold of 512 its starts took 2.8 times the floor, in a run that other work disturbed. With 1,024, which was kept, they took 1.3 times.
 In the second storm of `peak-region-cut` on 600 relays, ends and starts took, with 512, 1.7 and 3.5 times the floor, against 2.4 and 2.8 without the deferral, and 1.9 and 4.2 at cd6d6e41 with another seed.
+With 1,024, `production` had 1.6 times the floor for its ends, alone and beside starts, and 3.1 for the starts.
 
 ## What stands in the way
 
