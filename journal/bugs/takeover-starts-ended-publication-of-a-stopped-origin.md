@@ -13,5 +13,6 @@
 
 - **Not built:** No start without a confirmation at all. It would trade this double fault for an extra restart in each takeover by a client whose listing takes over 2.75 s.
 - **Still open:** An origin that stops in the last 550 ms: `TestTakeoverStartsNoEndedPublicationOfAnOriginThatHasJustStopped`. The name has a live publisher then, so the effect is one more restart.
+  So is a client that falls silent in the gap, while a short pause of its origin delays the timeout for that: `TestRecordedSchedulesOfKnownIssues/general-85186771` fails with 15 of 2,000 seeds, with and without the fix.
 - **Test:** `TestTakeoverStartsNoEndedPublicationOfAStoppedOrigin`. The two reduced schedules failed with 382 and 49 of 1,000 run seeds, and now with none.
 - **Cost:** If two stamps in a row are lost just then, the older publication starts first. 4,000 `slow-standby` schedules had no violation.
