@@ -21,7 +21,7 @@ A new check in the media simulation compares each writer's result with the Go vi
 | Any viewer that returns | One that misses the failback loses frames silently. |
 | Only the same viewer | Exact, but no two queries merge: each of 100,000 viewers would reach the publisher. |
 | One of a fixed number of IDs per viewer | Bounded, but even two viewers can collide. |
-| **The same viewer, with 16 shared IDs beyond 256 notices** | Chosen. A large audience gets no false error, and is exact for its first 256 viewers. |
+| **The same viewer, with 16 shared IDs beyond 256 notices** | Chosen. A large audience gets no false error, and up to 256 clients are exact. Beyond that, a shared revocation can also match one of the first 256. [A client has one notice](bugs/viewers-of-one-client-revoke-another-notice.md) for all its viewers. |
 
 The resume digest was the first choice for the ID, but a relay clears it in a client's query. It also replaces the origin of a `via` that it knows, so the notice's ID is in the other half.
 A revocation names a log that does not exist, because a cache answers any query for an ended one.

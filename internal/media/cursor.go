@@ -76,11 +76,11 @@ type progress struct {
 	waitStartTime          timing.Time // The dueTime of its first cursor.
 	// endedPublications are those of the log once its writer has stated that no other follows.
 	endedPublications []Publication
-	splicedLog        LogID      // The unverified log that this one continues after a move, or 0.
-	nextLog           *LogHeader // A later log of the same publisher, or nil.
-	noticeID          uint64     // Of the notice of a takeover that its writer may have, or 0.
-	// supersededNoticeIDs are those of earlier notices that have yet to be revoked.
-	supersededNoticeIDs []uint64
+	splicedLog        LogID         // The unverified log that this one continues after a move, or 0.
+	nextLog           *LogHeader    // A later log of the same publisher, or nil.
+	notice            *clientNotice // Of a takeover. Its writer may have it. It may be nil.
+	// supersededNotices are earlier notices that have yet to be revoked.
+	supersededNotices []*clientNotice
 }
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }

@@ -17,10 +17,8 @@ const (
 	sharedNoticeCount   = 16
 	firstSharedNoticeID = 1 << 60
 	firstUniqueNoticeID = 1 << 61
-	// maxNoticeCount limits the unique IDs of a writer, and of the neighbors' queries for one track.
+	// maxNoticeCount limits the unique IDs of a writer, and of a node's queries for one track.
 	maxNoticeCount = 256
-	// maxClientNoticeCount leaves a client's queries for one track below a relay's limit for duplicates.
-	maxClientNoticeCount = 16
 	// revocationLog is the Query.Log of a revocation. No log has that ID, so no cache answers in place of the publisher.
 	revocationLog LogID = MaxNumber
 )
@@ -30,6 +28,13 @@ type takeoverNotice struct {
 	id          uint64
 	successorID uint64 // Of the publication that the viewer follows instead.
 	head        Position
+}
+
+// clientNotice is the notice that all viewers of a node send for one log and successor. The last one that returns revokes it.
+type clientNotice struct {
+	id          uint64
+	successorID uint64
+	viewerCount int // Of those that have not returned.
 }
 
 // revocation is a viewer's query that revokes a notice.
@@ -53,13 +58,9 @@ func (q Query) IsRevocation() bool { return q.hasNoticeID() && q.Log == revocati
 
 func getSharedNoticeID(id uint64) uint64 { return firstSharedNoticeID + id%sharedNoticeCount }
 
-// limitNotices returns the question of w, with a shared ID if the track has too many queries.
-func (t *track) limitNotices(w *waiter, question Query) Query {
-	maxCount := maxNoticeCount
-	if w.session == nil {
-		maxCount = maxClientNoticeCount
-	}
-	if question.hasNoticeID() && len(t.queries) >= maxCount {
+// limitNotices returns question, with a shared ID if the track has too many queries.
+func (t *track) limitNotices(question Query) Query {
+	if question.hasNoticeID() && len(t.queries) >= maxNoticeCount {
 		question.Via.ID = getSharedNoticeID(question.Via.ID)
 	}
 	return question
@@ -67,17 +68,28 @@ func (t *track) limitNotices(w *waiter, question Query) Query {
 
 // makeHeadQuery returns the query of a cursor that is no longer followed.
 func (c *cursor) makeHeadQuery() Query {
-	v, r := c.viewer, c.replica
+	r := c.replica
 	question := Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID}
 	if c.successorID == 0 || c.precedesCompletion || r.header.IsUnverified {
 		return question
 	}
-	if c.noticeID == 0 {
-		v.noticeCount++
-		c.noticeID = firstUniqueNoticeID + (v.config.ID+v.noticeCount)%firstSharedNoticeID
+	if c.notice == nil {
+		c.notice = c.viewer.openNotice(r.header.ID, c.successorID)
+		c.notice.viewerCount++
 	}
-	question.Via = Publication{ID: c.noticeID, Origin: c.successorID}
+	question.Via = Publication{ID: c.notice.id, Origin: c.successorID}
 	return question
+}
+
+// openNotice returns the notice that another viewer of the track has for log and successorID, or else a new one.
+func (v *Viewer) openNotice(log LogID, successorID uint64) *clientNotice {
+	for _, other := range v.track.viewers {
+		if p := other.findProgress(log); p != nil && p.notice != nil && p.notice.successorID == successorID {
+			return p.notice
+		}
+	}
+	v.noticeCount++
+	return &clientNotice{id: firstUniqueNoticeID + (v.config.ID+v.noticeCount)%firstSharedNoticeID, successorID: successorID}
 }
 
 // handleTakeover is called when the viewer is announced a publication that does not continue that of the cursor.
@@ -90,8 +102,8 @@ func (c *cursor) handleTakeover(successor Publication) {
 
 // supersedeNotice is called when the viewer no longer stops at the head that its notice has asked for.
 func (p *progress) supersedeNotice() {
-	if p.noticeID != 0 {
-		p.supersededNoticeIDs, p.noticeID = append(p.supersededNoticeIDs, p.noticeID), 0
+	if p.notice != nil {
+		p.supersededNotices, p.notice = append(p.supersededNotices, p.notice), nil
 	}
 }
 
@@ -99,18 +111,21 @@ func (p *progress) supersedeNotice() {
 // That waits until the consumer has returned to the log, because the end of a successor can finish the viewer first.
 func (v *Viewer) revokeNotices(p *progress, location Publication) {
 	t := v.track
-	for _, id := range p.supersededNoticeIDs {
-		question := Query{Kind: QueryHead, Publication: location, Log: revocationLog, Via: Publication{ID: id, Origin: uint64(p.header.ID)}}
+	for _, notice := range p.supersededNotices {
+		if notice.viewerCount--; notice.viewerCount > 0 {
+			continue
+		}
+		question := Query{Kind: QueryHead, Publication: location, Log: revocationLog, Via: Publication{ID: notice.id, Origin: uint64(p.header.ID)}}
 		added := &revocation{question: question, endTime: t.node.now + Retention}
 		added.onReply, t.revocations = added.handleReply, append(t.revocations, added)
 		t.requestReview()
 	}
-	p.supersededNoticeIDs = nil
+	p.supersededNotices = nil
 }
 
 // reviewNotices is called when the cursor has learned where its log ends, or its consumer has taken an EventStart.
 func (c *cursor) reviewNotices() {
-	if len(c.supersededNoticeIDs) == 0 || c.state != cursorReading || c.isMuted {
+	if len(c.supersededNotices) == 0 || c.state != cursorReading || c.isMuted {
 		return
 	}
 	isStart := func(event Event) bool { return event.Kind == EventStart }

@@ -90,6 +90,39 @@ func TestFailbackRevokesATakeoverOnceEachViewerHasReturned(t *testing.T) {
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
 }
 
+// addClientViewers adds viewerCount viewers that can be displaced to the client of the first one, and returns them.
+func (p *takeover) addClientViewers(viewerCount int) (added []*testViewer) {
+	for range viewerCount {
+		config := ViewerConfig{Track: testTrack, ID: uint64(len(p.viewers)) * 1001, OutlastsAnnouncement: true}
+		v := &testViewer{Viewer: p.displaced[0].track.node.AddViewer(config)}
+		added, p.viewers = append(added, v), append(p.viewers, v)
+	}
+	p.announceTo(added, p.publisher.publication)
+	p.displaced = append(p.displaced, added...)
+	return added
+}
+
+func TestManyViewersOfOneClientRevokeNoNoticeOfAnother(t *testing.T) {
+	p := newTakeover(t, 2)
+	added := p.addClientViewers(2 * maxNoticeCount)
+	p.displaceViewers()
+	p.announceTo(append(added, p.displaced[0]), p.publisher.publication)
+	require.Equal(t, ResultMissing, p.finishLog())
+	p.announceTo(p.displaced[1:2], p.publisher.publication)
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
+func TestClientRevokesItsNoticeOnceEachOfItsViewersHasReturned(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.addClientViewers(3 * sharedNoticeCount)
+	p.displaceViewers()
+	last := len(p.displaced) - 1
+	p.announceTo(p.displaced[:last], p.publisher.publication)
+	require.Equal(t, ResultMissing, p.finishLog())
+	p.announceTo(p.displaced[last:], p.publisher.publication)
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
 func TestFailbackAfterTheRetentionRevokesNoTakeover(t *testing.T) {
 	p := newTakeover(t, 1)
 	p.displaceViewers()
