@@ -16,11 +16,15 @@ import (
 // closePollInterval is how often a closing client checks for the acknowledgement of its last frames.
 const closePollInterval = 5 * time.Millisecond
 
+// withdrawalTimeout is how long a closing client waits for the replies to its withdrawals. A relay forwards them on arrival.
+const withdrawalTimeout = 200 * time.Millisecond
+
 // Close ends the client's broadcasts, makes Watch and Subscribe return, and closes the connection. Before that, it waits
 // for the relay to receive the last frames of the subscribed tracks, unless they make no progress for 15 s. Shutdown reports the outcome.
 func (c *Client) Close() {
 	c.stopClient()
 	defer c.closeSessions()
+	defer c.withdrawNotices(context.Background())
 	_ = c.deliverLastFrames(context.Background())
 }
 
@@ -29,6 +33,7 @@ func (c *Client) Close() {
 func (c *Client) Shutdown(ctx context.Context) error {
 	c.stopClient()
 	defer c.closeSessions()
+	defer c.withdrawNotices(ctx)
 	session, _ := c.getSession()
 	hasBroadcasts := c.publisher.CountBroadcasts() > 0
 	var announceErr error
@@ -75,6 +80,13 @@ func (c *Client) deliverLastFrames(ctx context.Context) error {
 		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge the last frames: %w", ErrDeliveryUnknown, context.Cause(ctx))
 	}
 	return c.publisher.GetDeliveryError()
+}
+
+// withdrawNotices tells the publishers that a takeover has replaced that this client's viewers will not return.
+func (c *Client) withdrawNotices(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
+	defer cancel()
+	waitUntil(ctx, func() bool { return !c.publisher.WithdrawNotices() })
 }
 
 // waitForSubscribersToFollow returns sessionOverlap after session has replaced another, or acknowledgementReserve before the

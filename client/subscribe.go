@@ -87,7 +87,12 @@ func (c *Client) SubscribeWithOptions(
 	}
 	track := media.Track{Broadcast: name, Name: trackName}
 	viewer := c.publisher.NewViewer(options.makeViewerConfig(track))
-	defer viewer.Close()
+	defer func(callerContext context.Context) {
+		if callerContext.Err() != nil || c.ctx.Err() != nil {
+			viewer.WithdrawNotices()
+		}
+		viewer.Close()
+	}(ctx)
 	followed := c.followName(name, viewer)
 	defer c.unfollowName(name, viewer)
 	ctx, cancel := context.WithCancelCause(ctx)

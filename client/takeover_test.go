@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -81,4 +82,40 @@ func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testin
 		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 1, request.Options.StartGroup)
 	})
+}
+
+func TestViewerThatLeavesDuringATakeoverDoesNotFailTheWriterAfterAFailback(t *testing.T) {
+	for _, closesClient := range []bool{false, true} {
+		runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var payloads recorder[string]
+			go func() {
+				_ = relay.client.Subscribe(ctx, "a", "data", func(frame Frame) { payloads.addItems(string(frame.Payload)) })
+			}()
+			relay.acceptViewer()
+			first := relay.startLog(media.LogHeader{ID: firstID})
+			first.writeGroup("first")
+			relay.send(relay.announcements, encodeEnded("", firstID))
+			relay.startLog(media.LogHeader{ID: firstID + 1<<20}).writeGroup("second") // The higher bits identify another publisher.
+			advanceTime(time.Second)
+			first.writeGroup("withheld")
+			require.Equal(t, []string{"first", "second"}, payloads.takeItems())
+			if closesClient {
+				relay.client.Close()
+			} else {
+				cancel()
+				advanceTime(time.Second)
+			}
+			relay.loop.Call(func() {
+				returned := relay.node.AddViewer(media.ViewerConfig{Track: media.Track{Broadcast: "a", Name: "data"}})
+				returned.SetAnnounced(media.Publication{ID: firstID, Origin: relayID})
+			})
+			advanceTime(time.Second)
+			first.endLog(media.EndLeft, 0)
+			var result media.Result
+			relay.loop.Call(func() { result = first.writer.GetResult() })
+			require.Equal(t, media.ResultComplete, result, "closesClient is %t", closesClient)
+		})
+	}
 }

@@ -19,6 +19,9 @@ type displacement struct {
 // handleAttachment is called for a new reader. An origin also subscribes to an ended log without viewers, to fetch what it is offered.
 func (w *Writer) handleAttachment(d *reader) {
 	w.displacement.isDisplaced = w.displacement.isDisplaced && w.replica.hasEnded() && d.isSubscription()
+	if !w.replica.hasEnded() {
+		w.removeWithdrawnNotices()
+	}
 }
 
 func (w *Writer) handleDeparture(d *reader, cause departure) {
@@ -49,6 +52,7 @@ func (w *Writer) recordFinalReaders() {
 func (w *Writer) handleReturn() {
 	if w.isWithheld() {
 		w.displacement.isDisplaced = false
+		w.removeWithdrawnNotices()
 		callIfSet(w.onChange)
 	}
 }

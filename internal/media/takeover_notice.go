@@ -9,7 +9,8 @@ import (
 
 // A viewer stops in a live log only at a head that the writer has stated. After a takeover, its query for that head is also
 // a notice, so the writer knows of each such viewer before it stops. The viewer revokes its notice if it reads on after all.
-// Both are a QueryHead whose Via has the notice's ID in place of a publication's. Version 0.4 forwards that unchanged.
+// If it is cancelled first, it withdraws the notice, which the return of any viewer then revokes.
+// All three are a QueryHead whose Via has the notice's ID in place of a publication's. Version 0.4 forwards that unchanged.
 
 const (
 	// A node that has too many notices gives further ones one of sharedNoticeCount IDs, so that their queries merge.
@@ -21,6 +22,8 @@ const (
 	maxNoticeCount = 256
 	// revocationLog is the Query.Log of a revocation. No log has that ID, so no cache answers in place of the publisher.
 	revocationLog LogID = MaxNumber
+	// withdrawalLog is likewise the Query.Log of a withdrawal.
+	withdrawalLog = revocationLog - 1
 )
 
 // takeoverNotice is a writer's record of a viewer that stops at head or later.
@@ -28,16 +31,19 @@ type takeoverNotice struct {
 	id          uint64
 	successorID uint64 // Of the publication that the viewer follows instead.
 	head        Position
+	isWithdrawn bool // Its viewers have been cancelled.
 }
 
 // clientNotice is the notice that all viewers of a node send for one log and successor. The last one that returns revokes it.
 type clientNotice struct {
 	id          uint64
 	successorID uint64
-	viewerCount int // Of those that have not returned.
+	location    Publication // Of the log.
+	viewerCount int         // Of those that have neither returned nor been cancelled.
+	hasReturn   bool        // One of its viewers has returned.
 }
 
-// revocation is a viewer's query that revokes a notice.
+// revocation is a viewer's query that revokes or withdraws a notice.
 type revocation struct {
 	waiter
 	question           Query
@@ -53,8 +59,10 @@ func (r *revocation) handleReply(outcome reply) {
 
 func (q Query) hasNoticeID() bool { return q.Kind == QueryHead && q.Via.ID >= firstSharedNoticeID }
 
-// IsRevocation reports whether q revokes the notice of a takeover. Its only reply is a Refusal.
-func (q Query) IsRevocation() bool { return q.hasNoticeID() && q.Log == revocationLog }
+// IsRevocation reports whether q revokes or withdraws the notice of a takeover. Its only reply is a Refusal.
+func (q Query) IsRevocation() bool {
+	return q.hasNoticeID() && (q.Log == revocationLog || q.Log == withdrawalLog)
+}
 
 func getSharedNoticeID(id uint64) uint64 { return firstSharedNoticeID + id%sharedNoticeCount }
 
@@ -77,7 +85,7 @@ func (c *cursor) makeHeadQuery() Query {
 		c.notice = c.viewer.openNotice(r.header.ID, c.successorID)
 		c.notice.viewerCount++
 	}
-	question.Via = Publication{ID: c.notice.id, Origin: c.successorID}
+	c.notice.location, question.Via = question.Publication, Publication{ID: c.notice.id, Origin: c.successorID}
 	return question
 }
 
@@ -110,17 +118,51 @@ func (p *progress) supersedeNotice() {
 // revokeNotices revokes the superseded notices of p at its writer, which is at location.
 // That waits until the consumer has returned to the log, because the end of a successor can finish the viewer first.
 func (v *Viewer) revokeNotices(p *progress, location Publication) {
+	for _, notice := range p.supersededNotices {
+		notice.location, notice.hasReturn = location, true
+	}
+	v.releaseNotices(p)
+}
+
+// WithdrawNotices precedes Close if the consumer has cancelled the viewer. One that has ended by itself keeps its notices, because it needed the objects.
+func (v *Viewer) WithdrawNotices() {
+	if v.isFinished {
+		return
+	}
+	for _, p := range v.history {
+		p.supersedeNotice()
+		v.releaseNotices(p)
+	}
+}
+
+// releaseNotices removes the viewer from the superseded notices of p, and revokes or withdraws those that have no other.
+func (v *Viewer) releaseNotices(p *progress) {
 	t := v.track
 	for _, notice := range p.supersededNotices {
 		if notice.viewerCount--; notice.viewerCount > 0 {
 			continue
 		}
-		question := Query{Kind: QueryHead, Publication: location, Log: revocationLog, Via: Publication{ID: notice.id, Origin: uint64(p.header.ID)}}
+		question := Query{Kind: QueryHead, Publication: notice.location, Log: revocationLog, Via: Publication{ID: notice.id, Origin: uint64(p.header.ID)}}
 		added := &revocation{question: question, endTime: t.node.now + Retention}
+		if !notice.hasReturn { // It is not repeated, because the writer may have left long ago.
+			added.question.Log, added.endTime = withdrawalLog, t.node.now+RetryInterval
+		}
 		added.onReply, t.revocations = added.handleReply, append(t.revocations, added)
 		t.requestReview()
 	}
 	p.supersededNotices = nil
+}
+
+// WithdrawNotices is for a client that is about to close its sessions. It calls
+// Viewer.WithdrawNotices for each viewer, and reports whether any withdrawal or revocation awaits its reply.
+func (n *Node) WithdrawNotices() (isPending bool) {
+	for _, t := range n.tracks {
+		for _, v := range t.viewers {
+			v.WithdrawNotices()
+		}
+		isPending = isPending || len(t.revocations) > 0
+	}
+	return isPending
 }
 
 // reviewNotices is called when the cursor has learned where its log ends, or its consumer has taken an EventStart.
@@ -155,7 +197,7 @@ func (w *Writer) handleNotice(question Query) {
 	if w == nil || !question.hasNoticeID() || w.replica.hasEnded() || slices.Contains(w.revokedNoticeIDs, question.Via.ID) {
 		return
 	}
-	notice := takeoverNotice{question.Via.ID, question.Via.Origin, w.replica.head}
+	notice := takeoverNotice{id: question.Via.ID, successorID: question.Via.Origin, head: w.replica.head}
 	w.notices = slices.DeleteFunc(w.notices, w.isForOwnMove)
 	if len(w.notices) >= maxNoticeCount {
 		notice.id = getSharedNoticeID(notice.id)
@@ -173,10 +215,26 @@ func (w *Writer) isForOwnMove(notice takeoverNotice) bool {
 // handleRevocation applies question to the retained log that it names.
 func (s *Source) handleRevocation(question Query) {
 	for _, w := range s.writers {
-		if w.replica.header.ID == LogID(question.Via.Origin) && w.replica.track.key == question.Track {
+		switch {
+		case w.replica.header.ID != LogID(question.Via.Origin) || w.replica.track.key != question.Track:
+		case question.Log == withdrawalLog:
+			w.handleWithdrawal(question.Via.ID)
+		default:
 			w.removeNotices(question.Via.ID)
 		}
 	}
+}
+
+// handleWithdrawal ignores a shared id, which also stands for other viewers.
+func (w *Writer) handleWithdrawal(id uint64) {
+	if index := slices.IndexFunc(w.notices, func(notice takeoverNotice) bool { return notice.id == id }); index >= 0 && id >= firstUniqueNoticeID {
+		w.notices[index].isWithdrawn = true
+	}
+}
+
+// removeWithdrawnNotices is called when any viewer returns to the log.
+func (w *Writer) removeWithdrawnNotices() {
+	w.notices = slices.DeleteFunc(w.notices, func(notice takeoverNotice) bool { return notice.isWithdrawn })
 }
 
 // removeNotices removes the notices that match id, unless their viewers return too late for any object.
@@ -190,7 +248,7 @@ func (w *Writer) removeNotices(id uint64) {
 		isMatch := notice.id == id || min(notice.id, id) < firstUniqueNoticeID && getSharedNoticeID(notice.id) == getSharedNoticeID(id)
 		return isMatch && !evicted.Overlaps(Range{getLater(notice.head, first), Infinity})
 	})
-	if len(w.notices) == 0 && wasNotified {
+	if w.removeWithdrawnNotices(); len(w.notices) == 0 && wasNotified {
 		w.displacement.isDisplaced = false // The Cancel of the same viewers has set it.
 	}
 	if wasWithheld != w.isWithheld() {

@@ -123,6 +123,60 @@ func TestClientRevokesItsNoticeOnceEachOfItsViewersHasReturned(t *testing.T) {
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
 }
 
+func (v *testViewer) cancelViewer() {
+	v.WithdrawNotices()
+	v.Close()
+}
+
+func TestViewerThatIsCancelledDuringATakeoverFailsTheWriterOnlyWithoutAFailback(t *testing.T) {
+	closeFunctions := map[string]func(*testViewer){
+		"viewer": (*testViewer).cancelViewer,
+		"client": func(v *testViewer) { v.track.node.WithdrawNotices() },
+	}
+	for name, closeViewer := range closeFunctions {
+		t.Run(name, func(t *testing.T) {
+			p := newTakeover(t, 2)
+			p.displaceViewers()
+			closeViewer(p.displaced[0])
+			require.Equal(t, ResultMissing, p.finishLog())
+			require.False(t, p.displaced[0].track.node.WithdrawNotices())
+			p.announceTo(p.displaced[1:], p.publisher.publication)
+			require.Equal(t, ResultComplete, p.publisher.GetResult())
+		})
+	}
+}
+
+func TestWithdrawalAloneDoesNotHideATakeover(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaceViewers()
+	p.displaced[0].cancelViewer()
+	require.Equal(t, ResultMissing, p.finishLog())
+}
+
+func TestCancelledViewerWithdrawsNoNoticeOfAnotherInItsClient(t *testing.T) {
+	p := newTakeover(t, 2)
+	added := p.addClientViewers(1)
+	p.displaceViewers()
+	added[0].cancelViewer()
+	p.announceTo(p.displaced[1:2], p.publisher.publication)
+	require.Equal(t, ResultMissing, p.finishLog())
+	p.displaced[0].cancelViewer()
+	p.runUntilIdle()
+	p.addViewer(p.origin, p.publisher.publication, ViewerConfig{HasStart: true})
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
+func TestNewSubscriptionRevokesAWithdrawnNotice(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaceViewers()
+	p.displaced[0].cancelViewer()
+	p.viewer.Close()
+	p.runUntilIdle()
+	p.addEdgeViewer(ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	require.Equal(t, ResultComplete, p.finishLog())
+}
+
 func TestFailbackAfterTheRetentionRevokesNoTakeover(t *testing.T) {
 	p := newTakeover(t, 1)
 	p.displaceViewers()

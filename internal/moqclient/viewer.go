@@ -52,6 +52,12 @@ func (p *Publisher) NewViewer(config media.ViewerConfig) *Viewer {
 	return v
 }
 
+// WithdrawNotices calls media.Node.WithdrawNotices. It is for a client whose viewers are all being closed.
+func (p *Publisher) WithdrawNotices() (isPending bool) {
+	p.endpoint.loop.Call(func() { isPending = p.endpoint.node.WithdrawNotices() })
+	return isPending
+}
+
 // SetAnnounced sets the publication to follow, which session announces, and which is shown as shownID. All are zero for none. It does not wait.
 func (v *Viewer) SetAnnounced(publication media.Publication, shownID uint64, session *Session) {
 	v.endpoint.loop.Post(func() {
@@ -98,6 +104,9 @@ func (v *Viewer) fillBatch() {
 		v.batches <- v.events
 	}
 }
+
+// WithdrawNotices calls media.Viewer.WithdrawNotices. It does not wait.
+func (v *Viewer) WithdrawNotices() { v.endpoint.loop.Post(func() { v.inner.WithdrawNotices() }) }
 
 // Close is the last call of a viewer.
 func (v *Viewer) Close() {
