@@ -10,7 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// The seeds with real routing are intermittent failures, because a change of the core's timing gives them another schedule.
+// A change of the core's timing can give a seed with real routing another schedule. If its issue then no longer shows, it needs a seed that shows it.
 
 // findViolations returns those of a seed, and requires that they have expectedKind.
 func findViolations(t *testing.T, s setup, seed uint64, expectedKind violationKind) error {
@@ -24,7 +24,7 @@ func findViolations(t *testing.T, s setup, seed uint64, expectedKind violationKi
 
 // The viewer has taken an end that an adapter assumed for the publication before a move. The true end precedes its next query.
 func TestAssumedEndOfAMovedLogHidesNoObject(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findViolations(t, makeReportCallSetup(t), 7013644, violationSilentLoss))
+	testsupport.ExpectFailure(t, findViolations(t, makeReportCallSetup(t), 7013644, violationSilentLoss))
 }
 
 func TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing(t *testing.T) {
@@ -45,15 +45,15 @@ func TestFailbackThroughThePreviousReleaseRevokesATakeover(t *testing.T) {
 	if outcome.counts[needlessErrorCount] > 0 {
 		violation = errors.New("the result of a writer is missing, although its viewers have every object")
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	testsupport.ExpectFailure(t, violation)
 }
 
-// The last group is lacking before a departure whose position an adapter has assumed.
+// The last object is lacking before a departure whose position an adapter has assumed.
 func TestAssumedDepartureHidesNoObject(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findViolations(t, makeReportSetup(t), 820011005, violationSilentLoss))
+	testsupport.ExpectFailure(t, findViolations(t, makeReportSetup(t), 821016090, violationSilentLoss))
 }
 
 // An adapter takes a sparse track for idle after one lease.
 func TestLongStallOfASparseTrackAtATakeoverHidesNoObject(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findViolations(t, makeReportCallSetup(t), 810009305, violationSilentLoss))
+	testsupport.ExpectFailure(t, findViolations(t, makeReportCallSetup(t), 810009305, violationSilentLoss))
 }
