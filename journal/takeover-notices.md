@@ -48,3 +48,15 @@ One cause is a notice that crosses only current relays, and a revocation that me
 The check failed in 4 of 200,000 new schedules. In two, a viewer had taken a restart of its own publisher for a takeover, and was then refused; it gets an error. In the other two, another log had completed the call, which the check does not recognize once the name has ended.
 
 Plain subscribers, viewers of 0.4 and those behind an adapter send no notice, so the earlier inference remains for them.
+
+## Why two values are not negotiated
+
+The rule is that a new meaning of a message is negotiated. The notices and [the maximum latency of two hours](bugs/confirmation-of-expired-ordered-groups.md) depart from it, as a model tester noted.
+
+| Value | With negotiation | Decision |
+| --- | --- | --- |
+| Notice, revocation and withdrawal | A node would clear them towards 0.4, so one such relay on the route would bring the false success back. With an origin, a transit and an edge of 0.4, and a viewer that is cut off before the failback, `Shutdown` now fails, and succeeded before the notices (one run each). | Kept, for that protection |
+| Two hours | It would lose nothing, because a relay of 0.4 does not pass the value on. But the first and the last hop are client sessions, which have no capabilities: they would need a second protocol name on each of three transports. A capability for peer links alone would leave the departure. | Kept, as too large a change for a value that is an ordinary preference to 0.4 |
+
+By reading 0.4: it ignores `via` in a query for the head, refuses the log of a revocation as absent, skips nothing within two hours, and itself sends at most 5 s.
+A relay of 0.4 without a route searches its peers for the log of a revocation, in vain. The tester's runs with 0.4 in each of five positions closed no session, and had no new false result.

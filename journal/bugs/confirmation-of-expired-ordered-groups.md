@@ -7,3 +7,5 @@
   The statement is a maximum latency of two hours, for which version 0.4 skips nothing.
 - **Tests:** `TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups`, `TestViewerThatIsFarBehindOnAnOrderedLogDelaysThePublisherUntilItCatchesUp`, `TestViewerThatKeepsUpWithALongOrderedLogDelaysNoPublisher`.
 - **Cost:** `Shutdown` waits for such a viewer while it makes progress. A relay of 0.4 does not pass the statement on.
+  A model tester found that `publish` therefore exits with 1 after SIGINT if a viewer is 13 s behind or has just crashed, because it waits only 1.5 s. The slow viewer still got all 2,400 lines, and at the end of the input the status was 0 after 4 to 9 s.
+  That was kept: at the exit nobody knows that the lines will arrive, the error says "possibly", and a longer wait would let one viewer delay a stop by signal.
