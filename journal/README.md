@@ -40,6 +40,14 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Starved hubs](starved-hubs.md)
 - [Standbys and hubs under load](standbys-and-hubs-under-load.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Batching a relay's wake-ups](wake-up-batching.md)
+- [Protecting ends without holding starts](ends-before-starts.md)
+- [The cost of live sets and stamps](live-set-cost.md)
+- [Reviews of origins](origin-reviews.md)
+- [The cost of a cold table](cold-table-cost.md)
+- [The cost of drains and failures](reroute-cost.md)
+- [What a storm's packets cost](packet-cost.md)
+- [Loss in storms](loss-in-storms.md)
 - [Where a storm's time goes](storm-cost.md)
 - [CPU time in storms](storm-cpu.md)
 - [CPU time under steady churn](steady-cpu.md)
@@ -63,6 +71,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Forwarding frames across reroutes](forwarding.md)
 - [Two million subscriptions](subscriptions.md)
 - [A gateway's cores](gateway-cores.md)
+- [How a writer learns of a takeover](takeover-notices.md)
 
 ## Transports and client protocols
 

@@ -25,12 +25,21 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K33 | Open, not attempted | `TestRetransmittedStartReachesTheDrainingRelayFirst`. The move of a slow table to 0.3 has no test. |
 | K88 | Open, not attempted | `TestManyStandbysOfALargeTableDoNotWaitForItsListing` |
 | K89 | Open, not attempted | No test, since it has no trace. |
-| K90 | Open; traced, not attempted | `TestStartAtTheHopLimitIsTimely`, `TestRecordedSchedulesOfKnownIssues/detour-7713`. The request for fewest hops crosses the path, and the new route crosses it again. |
-| K91 | Open; traced, not attempted | `TestStartAfterACutOfALongPathThroughTheReleaseIsTimely`. In `short-cut` 2849 a relay of 0.3 passes on no proof for 0.7 s. That schedule and 3288 fail with 8% and 5% of 1,500 run seeds. |
+| K90 | One cause is fixed; open | `TestOriginRequestsFewestHopsAfterItsPathHasImproved` (13 of 250 run seeds before, 0 of 400); `general-42002537` now passes too. Open: `TestStartAtTheHopLimitIsTimely`. |
+| K91 | Fixed down to the rate of unmixed meshes; the rest is open | `TestStartAfterACutOfALongPathThroughTheReleaseIsRarelyLate`. `short-cut` 2849 and 3288 failed with 79 and 54 of 1,000 run seeds, and now with 6 and 4. The line of 2849 fails with 5 on 0.3 alone, and with 2 on current relays. Open: `TestStartAfterACutOfALongPathThroughTheReleaseIsTimely`. |
+| `general` 77163473 (false end) | Fixed | `TestWaitForTheFirstPingAnswerIsNoOutage`. The reduced schedule failed with 318 of 3,000 run seeds, and now with 0 of 2,000. |
+| `general` 77095815, 77125014 (start of an ended publication) | Fixed; two remainders of the kind are open | `TestTakeoverStartsNoEndedPublicationOfAStoppedOrigin`. 382 and 49 of 1,000 run seeds before, none now. Open if the origin stops in the last 550 ms of the gap: `TestTakeoverStartsNoEndedPublicationOfAnOriginThatHasJustStopped`; or if the client falls silent while its origin pauses briefly: `TestRecordedSchedulesOfKnownIssues/general-85186771`. |
+| `general` 81015647 (new; reappearance) | Fixed | `TestPingThatEndsTheLagOfASlowSessionPassesNoGate` |
+| `second-cut` 70011883 (new; false end with 5 of 600 run seeds) | Fixed | `TestSmallGainFromADetourOutlastsASecondCut`; 0 of 2,000 |
+| `slow-standby` 1857 (new; a publication never starts behind 0.3) | Fixed | `TestProbesLetASlowPublisherOfTheReleaseRecover`; 4 of 1,500 run seeds before, none now |
+| `general` 85094074 (new; late start, also at cd6d6e41) | Open, not attempted | `TestRecordedSchedulesOfKnownIssues/general-85094074` |
+| `general` 85039121, 85018361 (new; by their traces gaps of the checker) | Open, not attempted | `TestCheckerAcceptsEvidenceFromADrainingOriginAfterACut`. The second has no test: none of 3,000 other run seeds repeats it. |
+| New: second restart after equal IDs behind a backlog | Fixed | `TestEqualIDsRestartOnceIfTheClaimOfTheReplacementIsLate`; the case passed in one run |
+| New: second restart after a late reroute in a takeover's gap | Fixed | `TestLateRerouteInTheGapOfATakeoverCausesNoSecondRestart`; the same run |
 | K92 | Fixed | `TestRecordedSchedulesPass/standby-after-a-pause` |
 | K93 | One cause is fixed; the others are open | 1100009820: `TestSnapshotCrossesALineWithoutARoundTripPerLink`. 1300028188 and 1200051777 are on paths at the hop limit, as in K90. In 1200083764 relays of 0.3 delay a snapshot by 1 s, twice. 220302415 and 1400000009 pass with 200 run seeds each, and 1200035205 with its own. |
 | K94 | Open, not attempted | `TestAnnouncementIsTimelyAfterExtremeRateDecrease` |
-| `core` 8 | Open; a fix was undone | `TestTableIsNotCompleteBehindAReleaseThatHasJustStarted`. Waiting until the peer's uptime is 3 s (in 6201c433, link/table_report.go) passed the case. Its extra frames moved the two K91 seeds of `TestTargetedFamilies` into failure, at an unchanged failure rate. |
+| `core` 8 | Fixed (the undone fix is restored) | `TestTableIsNotCompleteBehindAReleaseThatHasJustStarted`. Its case on real processes was not run again. |
 | The new families and 200,000 schedules | Families done; 36,562 schedules run | On 0.4, `standby-restarts`, `standby-partitions` and `slow-subscribers` fail in 5, 3 and 4 of 16 schedules. The sweep was at 6201c433, before the move marks: 28,120 of current relays had 3 failures, all of `ranks` and fixed since; 4,932 with 0.4 had 3, each with origin and receiver on 0.4; 3,510 with 0.3 had none. No sweep ran on the final code. |
 | `announcements` 3 | Fixed | `TestStartsAndEndsAlternateAndConvergeWithAnyBacklog` (moq-lite-04 to 07, leased, MoQT, events); `takeover-during-initial-table` and `takeover-behind-queued-starts` pass |
 | `history` 3 | Fixed | `TestWatchStartsNoHeldPublicationOnEvidenceFromBeforeALaterEnd`, `TestWatchReplacesAPublicationOnlyOnEvidenceFromAfterItsEnd`; `watch-reappearance` passes |
@@ -56,7 +65,7 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K24 | Open | Its main cause is fixed (`TestNameThatEndsInTheFirstOfTwoOutagesAfterALostPingEndsInTime`): 2 instead of 9 late ends in 720 random sessions. Without the timeout of a hold there were no fewer, and 100 of 180 congested sessions had false ends. Expected failure: `TestNameThatEndsInTheFirstOfTwoOutagesEndsInTimeAfterALateAnswer` |
 | The lead of `core` on a reappearance in `Watch` (seed 12) | Open, not attempted | By its description the end was in transit when the standby left |
 | `late fixes`, a fallback of 0.3 (regression of 3952fe24) | Fixed | `TestPublisherMovesToAPlainRelayOnlyAfterALastingIsolation`; `short-peer-cut` and `short-uplink-cut` pass (one run each) |
-| `late fixes`, `uplink-rate-drop` (regression of the fix of K12) | Open, kept on purpose | A whole lease of packets without a new acknowledgement is also the input of K12, and a timely end comes first. The case still fails with a buffer of 5 s. |
+| `late fixes`, `uplink-rate-drop` | No fix is possible (argument not checked by anyone else) | A client that crashes once its packets have filled the 5 s buffer gives the same input as a live one for 5 s: journal/bugs/lost-end-during-a-downlink-cut.md. |
 | `late fixes`, `successor-after-crash` (regression of c5bea9be) | Fixed | `TestSuccessorStartsInTimeInAWatchThatFailsOver`; the case passes (first frame after 3.3 s instead of 6.3 s; 0.4: 3.0 s), and `k27-shared-relay-restart` still does. The hold remains if `Watch` returns to the same address, so also behind a load balancer. |
 | K88 | Open, not attempted | `TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime` (expected failure) |
 
@@ -146,7 +155,7 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | `operator` 2 to 5, 10 | Fixed | [Four tests](bugs/rollout-misjudges-earlier-runs.md); the cases pass |
 | `operator` 6, 7, 12 | Fixed | `TestReloadReadsAKnownSourceBeforeItApplies`, `TestVariablesListAudiencesAndIssuers`, `TestDeniedSubjectIsUnauthenticated`; the cases pass |
 | `access fixes` 1 to 12 (nine are regressions of these fixes) | Fixed | Eleven cases pass. That of `plan` compares whole outputs with those of 0.4, whose `version` is elsewhere. Finds 5 and 9 have no test in the project. |
-| `late fixes`, `hub-restart` (a regression of the fix of `clients` 1) | Open | No expected-failure test. A move only to relays that report their state would keep a publisher at an isolated relay beside a working one of 0.3. |
+| `late fixes`, `hub-restart` (a regression of the fix of `clients` 1) | Open | `TestPublisherDoesNotMoveToAPlainRelayThatIsIsolatedToo`. A move only to relays that report their state would keep a publisher at an isolated relay beside a working one of 0.3. |
 | `late fixes`, `earlier-groups` (a regression) | Fixed | `TestMoQTGroupBelowTheFirstIsReported`; the case passes |
 | `event fixes` 2, 3 | Fixed | [Two tests](bugs/merged-streams-delay-ends.md). Their cases were not run again. |
 | `event fixes` 1 (a regression) | Kept; the manual's steps are changed | READY=1 waits for silent peers, so the installation uses `--no-block`. |
@@ -206,7 +215,9 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | `limits` 6 | Open, not attempted | `TestNameWithAStandbyMovesInAFullTable` |
 | `moqt_end_of_track`, `moqt_max_cache_duration`, `moqt_mandatory_property`, `session_rule_violations` | Open, not attempted | Expected failures in internal/relay/moqt_known_issues_test.go |
 | K15, K19, K32, K37, K45, K62, K70, K71, K84, K87, K95 | Open, not attempted | The expected failures of the known issues |
-| `versions` 6; `protocols` 6; `limits` 1 to 5, 7, 8, 10, 11; the other mismatches of `reports`; `review` A3, C; L2 to L4, L6 | Open, not attempted | No expected-failure test yet |
+| `review` C: bulk work and media precede urgent output; forced collections | Fixed | `TestUrgentOutputPrecedesABacklogInEverySecondRound`, `TestUrgentOutputLeavesBeforeALaterHandlerRuns`, `TestStarvedRelayReleasesMemoryOnlyAfterItsRecovery` |
+| `review` C: datagrams before timers, the mutex, the client loops' lateness, pongs behind a backlog, `SetGCPercent` | Open, not attempted | No expected-failure test yet |
+| `versions` 6; `protocols` 6; `limits` 1 to 5, 7, 8, 10, 11; the other mismatches of `reports`; `review` A3; L2 to L4, L6 | Open, not attempted | No expected-failure test yet |
 | K2 to K7, K10, K11, K13, K14, K16 to K18, K20 to K22, K34, K38 to K42, K48, K50 to K52, K54, K56, K58 to K61, K64, K66 to K68, K76, K79 to K83, K85, K96, K98, K100 to K109 | Open, not attempted | No expected-failure test yet |
 
 ## The bugs of 0.3 (7e914c8)
