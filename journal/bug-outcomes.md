@@ -106,7 +106,7 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | A busy loop between two loops of a relay | Fixed | `TestQueryForAnAssumedHeadIsRepeatedOnlyAfterADelay` |
 | New | Open | `TestLateAnswerAfterThePublishersExitFindsItsStart`: a needless `unknown` |
 | `frames` 2 | Fixed | `TestPublisherStaysWhileAViewerFetchesWhatTheOriginHasEvicted`, `TestOriginKeepsAnAcknowledgedLogWhileItIsBeingRead` (one and two loops), `TestSchedulesWithEvictionsConfirmNoLostObject`; `publish-exceeds-origin-cache`, `shutdown-with-full-cache` |
-| `frames` 2, siblings | Open | `TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups`. Its fix made every ordered track of over 15 s wait for its viewers, and was undone. |
+| `frames` 2, siblings | Fixed for expired groups, and for a start that both sides have evicted; open for a late first request | `TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups`, `TestRecordedSchedulesWithEvictions`; `long-ordered-track` and `slow-viewer-fails-publish` still pass. Open: `TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing` |
 | `frames` 4, eviction | Fixed | `TestStalledConsumerOfAnOrderedLogLosesNothingAndDelaysNoPublisher`; `ordered-stalled-consumer` |
 | `frames` 5 | Fixed | `TestLastFramesOfANameThatEndsInAnOutageReachItsOrigin`; `unpublish-during-outage`. Not if the origin never returns: see `clients` 3. |
 | `frames` 7, `history` 5 | Fixed | `TestOrderOfALogCrossesADeliveryReport`; `ordered-lines-through-0.3`, `ordered-track-old-relay`. It needs a current publisher. |
@@ -117,10 +117,16 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | `history` 2, `Shutdown` and `Close`; `review` D, `Close` | Fixed | `TestReconnectionsDoNotPostponeTheResultOfAWriter`; `reconnections-postpone-shutdown` |
 | `history` 4 | Fixed | `TestFormerOriginFindsAMovedLogBehindAnAdapter`; `resumption-stalls-old-relay` |
 | `history` 10, false error; K47 | Fixed | `TestFailbackRevokesTheErrorOfARetainedLog`; `standby-shutdown-false-error`. It needs a current origin. |
-| `history` 10, false success | Open | The reported case is fixed (`TestNextOriginDoesNotHideATakeover`; `takeover-shutdown-succeeds`). A takeover is still hidden if another viewer or a dead route reads the log at its end, or a fault loses the notice: `TestViewerThatHasNotFollowedATakeoverDoesNotHideIt`; 3 names in a default soak of 677 calls on the final code, and 49 in one of 1,401 calls with many takeovers. Two attempts failed: bugs/shutdown-misjudges-a-takeover.md. |
+| `history` 10, false success | Fixed for Go viewers on routes without an adapter; the rest is open | `TestViewerThatHasNotFollowedATakeoverDoesNotHideIt`, `TestFailedRouteDoesNotHideATakeover`, and a check in each media schedule (297 of 5,600 failed before); `takeover-shutdown-succeeds` and `standby-shutdown-false-error` pass. One soak with many takeovers: 1 report in 620 calls, whose viewer had returned and was then cancelled (49 in 1,401 before). Open: see the known issues. |
+| `notice fixes` 4 | Fixed | `TestManyViewersOfOneClientRevokeNoNoticeOfAnother`; `failback nnnnn VIEWERS=40 VARIANT=cutlong` (and 300) now gives `ErrFramesMissing`. Over 256 clients stays open. |
+| `notice fixes` 1 | Fixed, but for a viewer that crashes | `TestViewerThatLeavesDuringATakeoverDoesNotFailTheWriterAfterAFailback`; `failback nnnnn VARIANT=leave` gives nil. |
+| `notice fixes` 2 | Open: kept as a cost | Known issue; journal/bugs/confirmation-of-expired-ordered-groups.md |
+| `notice fixes` 3 | Open | `TestLateFailbackBehindThePreviousReleaseLosesNoFrame`. A longer production cured takeovers of 3.5 and 6 s, but lost 99 frames instead of 19 at 10 s. |
+| `speed fixes`: a draining origin exits before the last frame has passed a relay of 0.3 | Open, not attempted | 2 of 3 runs on real processes, and 3 of 3 at cd6d6e41. `Shutdown` is nil, and the viewer gets `ErrDeliveryUnknown`. No expected-failure test yet. |
 | `history`, lead on `Unpublish` in a drain | Open | Reproduced, with its cause: `TestDrainingOriginDoesNotWaitForAViewerThatHasChangedItsRoute`; bugs/false-unknown-at-a-draining-origin.md |
 | `frames`, leads on SUBSCRIBE_DROP and on names of 6 ms | Open, not attempted | Not run |
-| K36 | Open | 10 of 30,000 schedules, each with the result `unverified`; 7 lack their first groups, since 0.3 states no age. No fix was tried. `TestViewerGetsTheFirstGroupOfALogThatBeganDuringAShortWait` |
+| K36 | Fixed in part | `TestPeerOfThePreviousReleaseGetsTheFirstGroupOfALogThatHasJustBegun`, `TestStallOfAPeerOfThePreviousReleaseAtATakeoverLosesNoFrame`. Silent losses: 25 of 40,000 schedules before, 3 of 50,000 new ones after, one of which was then fixed. Both ends of a simulated link are the current adapter, so the start behind a real relay of 0.3 that already has the log stays open. |
+| New, from the simulation | Fixed | A start without a result (a hang), an erased refusal and skips in an ordered log after a late failback (silent losses), and a log that resumed without a start: `TestRecordedSchedulesOnDeliveryReports`, `TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports`, `TestRecordedSchedulesOfSubscribeCalls` |
 | K43, K44 | Open, not attempted | The cause of K44 is in the origin of 0.3. Neither has an expected-failure test. |
 | K49 | Open, not attempted | The ID that shows a tail behind 0.3 still has 20 bits. Only the reuse of IDs is fixed. No expected-failure test. |
 | L7 | Open, not attempted | By reading, no SUBSCRIBE_DROP is sent to an unbounded moq-lite-04 subscription, on purpose: its JavaScript clients stop reading after one. The track ends with code 26 instead of FIN. No expected-failure test. |
@@ -231,7 +237,7 @@ A condition is one of docs/guarantees.md. Model reviewers that wrote none of the
 | #59 | Unsupported release | `TestOverloadDuringAnUpgradeOnlyDelaysStarts` |
 | #60 | Open | `TestStarvedRelayEndsManyNamesInTime` passes 10 of 19 runs on the event loops. A third of the time is the table's expiry before the first end. |
 | #61 | Fixed | `TestStarvedRelayKeepsTheNamesOfManyPublishers`, by the event loops for clients |
-| #62 | Open | 1,000 relays now load in 30 s on 32 cores, with false ends and late starts. |
+| #62 | Open | 1,000 relays load 120,000 names in 14 to 19 s on 32 cores, with late starts, and false ends in one run of three. |
 | #63 | Unsupported release | `TestReleaseAnnouncesTheWholeHopListDuringAShortCut` |
 | #64 | Open | `TestLateStartsPassTheReroutesOfARollingRestart`: the name log took it from 21.6 to 6.6 s. |
 | #68 | Unsupported release | `TestNameThatEndsDuringAnOutageDoesNotReturnFromThePreviousRelease` |

@@ -223,3 +223,26 @@ These runs cover `general` and eight targeted families, on five successive build
 None had a stale name or a wrong chain, or failed to converge.
 
 All 200,000 schedules on the model from seed 50,000,000 pass. With links of 7e914c8, 7 of 20,000 from seed 200,000 lose frames under an unverified result, because of what that release omits.
+
+## 600 relays with version 0.4
+
+`production` runs 600 relays in 12 regions on one machine, half of them on v1, with 40,000 broadcasts and 1% loss between regions. 5,000 broadcasts end at once, and later 5,000 end while 5,000 start.
+Ends and starts are the p99 of the delay to each relay's observer, as a multiple of the p99 of the least propagation delay. [The lab's checker](../docs/lab.md) judges every run.
+
+```sh
+go run ./bench announcements --short
+```
+
+| Scenario and [family](../docs/scenarios.md#world-families) | Ends | Starts beside ends | Ends beside starts | Cold table, s | Steady cores, all relays | Median RSS, MiB | Runs passed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `production` on `regional` | 1.78 (1.68-1.82) | 4.4 (3.8-5.4) | 2.3 (2.1-2.3) | 3.3 (3.1-3.7) | 6.0 (4.9-6.4) | 40.8 (40.6-40.9) | 3 of 3 |
+| The same with version 0.3 | 1.99 (1.92-2.09) | 6.5 (6.3-8.0) | 2.9 (2.9-3.3) | 5.1 (4.9-6.2) | 11.2 (10.2-11.3) | 37.7 (37.6-37.8) | 3 of 3 |
+| `production` on `tiered` | 1.60 (1.32-1.69) | 4.7 (3.7-4.7) | 2.2 (1.5-2.3) | 3.4 (3.2-4.0) | 5.0 (4.0-5.3) | 38.0 (37.9-39.4) | 3 of 3 |
+| `production` on `flat` | 1.90 (1.67-1.96) | 5.6 (4.7-5.7) | 3.1 (3.0-3.7) | 3.1 (3.1-3.3) | 6.5 (5.3-6.8) | 42.5 (42.4-42.9) | 3 of 3 |
+| `production-uneven` on `tiered` | 2.24 (2.22-2.44) | 12.6 (10.6-13.6) | 4.6 (4.1-5.4) | 4.1 (3.9-4.2) | 5.8 (5.3-5.9) | 38.6 (38.3-38.8) | 2 of 3; one had 6 stale names |
+| `production-uneven` on `regional` | 3.63 (2.70-4.29) | 10.4 (9.9-21.5) | 3.0 (2.6-6.2) | 5.0 (3.7-6.3) | 7.0 (6.2-10.3) | 41.6 (40.8-44.0) | 2 of 3; one had 43 stale names and late starts |
+| `production` on `regional`, 30 relays restart | 1.90 (1.86-2.56) | 9.1 (8.2-15.7) | 3.5 (3.5-5.0) | 4.0 (3.5-5.0) | 6.3 (5.3-7.7) | 42.5 (42.1-43.5) | 2 of 3; one had late starts |
+| `production` on `regional`, half of the relays of 0.3 | 1.94 (1.84-3.46) | 5.8 (5.8-10.3) | 2.9 (2.7-3.9) | 4.9 (4.3-6.5) | 9.1 (8.6-12.3) | 39.1 | 3 of 3 |
+
+In the last three rows, the host lost a quarter of its CPU time during one run each, which includes both failed ones. On uneven `regional`, version 0.3 had faster ends (2.67), but false ends in every run.
+The least delay is about 175 ms. A storm is bound by the machine's CPU time, and the lab applies only a few thousand of the scenario's subscriptions.

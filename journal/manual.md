@@ -22,7 +22,7 @@ The pages mixed tasks with design, thresholds and the figures of five builds, an
 | WebTransport and 8 cores | 0dad8933 | |
 | Meshes compared | 037544b3 | Three rounds on a quiet machine |
 | Real video | 93233ce7 | Three rounds on two cores, at a load average of 80 to 160 on 32. The script is that of the operator's trial. A run at dbf29825 had freezes of 1.5, 14.8 and 2.2 s at a crash. |
-| 600 relays | 07e88e04 | Seeds 32001 to 32003, in alternation with 7e914c8 |
+| 600 relays | 60efa066 | Seeds 7101 to 7103, in alternation with d9f5f8de. [The table before it](earlier-figures.md#600-relays-with-version-04) was of 07e88e04, with the seeds 32001 to 32003. |
 | On many hosts | 8ff1cb0e | The run of 1,000 relays without faults is of ff27bcb3. These builds, like 037544b3, 93233ce7 and 07e88e04, had the rule for handshakes of 42965c3e, which was reverted afterwards. |
 | Memory per name, in docs/sizing.md | b6a63026 | `bench growth 12x40000 12x200000` on two busy cores: a median RSS of 41 and 89 MiB with half v1, and 40 and 77 MiB with all v2. The larger mixed run failed its check both times there, the second time with 89,538 late starts. |
 

@@ -64,9 +64,92 @@ They are crude patches to 0.4, by a model that wrote none of the code. Each row 
 Change 2 saved a third of the relays' CPU time, but added 40 ms to a quiet mesh, delayed frames, and had a threshold for one shape of mesh. Change 3 alters the test, so it only shows that gateways starve, and no later figure uses it.
 With 1 and 2, a rolling upgrade of `flat` still had 17,952 late starts instead of 487,949, and the cold table of 1,000 relays took 19 to 24 s instead of 26 to 28.
 
-## The questions for several machines
+@FINAL@
 
-One machine cannot answer these, since its relays share all cores and it holds few subscriptions:
+## Against 0.4
+
+60efa066 and d9f5f8de alternated under the same lab on 32 idle cores, with the seeds 7101 to 7103. [The manual](../docs/performance.md#a-mesh-of-600-relays) has the medians. Times are in ms, and each cell has the three runs.
+The first run of 0.4 waited 180 core-seconds for its hypervisor, and no other more than 25. *Quiet* is the churn of 40 events a second before the first storm: 8 s in `production`, and otherwise only 3 s, right after the cold table.
+
+| Scenario | Version | Storm's starts, p99 | Quiet starts, p50 | p99 | Quiet ends, p50 | p99 | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uneven-storm` on `tiered` | 0.5 | 278; 321; 238 | 88; 97; 97 | 172; 176; 178 | 106; 122; 121 | 201; 273; 237 | 0; 0; 0 |
+|  | 0.4 | 4,283; 2,773; 2,621 | 90; 98; 97 | 176; 175; 187 | 104; 116; 111 | 194; 223; 199 | 334,168 late; 9,661 late; 2,249 late |
+| On `flat` | 0.5 | 278; 283; 286 | 84; 88; 92 | 171; 177; 181 | 98; 102; 108 | 191; 204; 194 | 0; 0; 0 |
+|  | 0.4 | 2,761; 2,000; 1,972 | 84; 88; 92 | 175; 177; 183 | 95; 102; 108 | 182; 225; 196 | 12,520 late; 0; 0 |
+| On `regional` | 0.5 | 323; 324; 303 | 107; 95; 101 | 189; 183; 186 | 114; 106; 111 | 200; 218; 202 | 0; 0; 0 |
+|  | 0.4 | 3,320; 1,932; 2,137 | 108; 96; 100 | 191; 185; 194 | 116; 108; 109 | 199; 206; 198 | 78,180 late; 0; 0 |
+| On `deep` | 0.5 | 564; 563; 692 | 119; 155; 182 | 358; 353; 475 | 125; 129; 157 | 357; 351; 382 | 0; 0; 0 |
+|  | 0.4 | 2,315; 2,110; 2,141 | 138; 157; 175 | 583; 356; 694 | 126; 126; 155 | 355; 353; 376 | 996 late; 9 late; 0 |
+| `production` on `regional` | 0.5 | 567; 599; 618 | 95; 96; 108 | 183; 205; 182 | 112; 114; 123 | 219; 226; 223 | 0; 0; 0 |
+|  | 0.4 | 753; 784; 899 | 96; 97; 108 | 184; 212; 183 | 110; 108; 117 | 219; 223; 214 | 0; 0; 0 |
+| On `tiered`, with 1,000 relays | 0.5 | 1,098; 1,141; 1,241 | 86; 91; 103 | 175; 185; 193 | 116; 110; 122 | 274; 227; 267 | 0; 0; 0 |
+|  | 0.4 | 2,110; 1,970; 1,602 | 86; 92; 103 | 177; 190; 197 | 111; 109; 118 | 261; 279; 272 | 0; 1,362 false ends; 0 |
+| `production-1000` on `tiered` | 0.5 | 3,062; 3,824; 4,012 | 85; 89; 107 | 177; 187; 209 | 114; 107; 125 | 300; 274; 287 | 386,645 late; 2,007,485 late; 279,699 false ends, 2,353,638 late |
+|  | 0.4 | 5,309; 4,699; 4,521 | 86; 90; 107 | 179; 191; 404 | 110; 108; 119 | 254; 278; 303 | 50,312 false ends, 2,451,845 late; 2,663,541 late; 4,035,152 late |
+
+Quiet starts are no slower. The median of quiet ends is about 4% slower in `production`. In `uneven-storm` on `tiered` it is 9% slower, and their p99 19%, among about 60 events a run. That is not traced.
+With half of the relays of 0.4, one run of `uneven-storm` passed, with starts at 10 times the floor and other work on the machine. Most of the gain thus comes only at the end of an upgrade.
+
+@PEAK@
+
+### One relay
+
+`bench edge` with de6b013a and d9f5f8de, three alternating trials after a discarded one:
+
+| Case | 0.4 | de6b013a |
+| --- | --- | --- |
+| `announce`: p99 at narrow watchers, ms | 116; 137; 109 | 133; 126; 110 |
+| `announce`: p99 at followers, ms | 183; 201; 156 | 196; 198; 174 |
+| `small`: µs per frame | 26.1; 25.0; 23.8 | 23.7; 24.3; 22.0 |
+| `small`: frame p99, ms | 8.7; 6.8; 7.0 | 7.5; 6.7; 5.9 |
+| `video`: µs per frame | 77.6; 72.6; 67.9 | 72.6; 68.7; 71.1 |
+| `video`: frame p99, ms | 3.7; 3.1; 2.9 | 3.1; 2.7; 2.6 |
+| `gateway`: Gbit per core-second | 1.93; 1.95; 1.81 | 2.03; 1.97; 1.81 |
+| `chain`: subscriptions per core-second | 7,026; 7,644; 7,184 | 9,523; 8,439; 10,182 |
+| `publishers`: cores | 0.137; 0.157; 0.165 | 0.137; 0.188; 0.156 |
+
+The medians of `announce` are 7 and 9% worse, within the range of 0.4. All others are equal or better.
+During a storm on a contended core, batching delays frames: through 8 relays, the p50 and p99 were 203 and 241 ms, against 128 and 139 at cd6d6e41 (a model tester's run).
+
+## On several machines
+
+One machine cannot answer two questions, since its relays share all cores and it holds few subscriptions:
 
 1. Does a host that loses CPU time to other programs slow the starts at the other hosts? Eight hosts of 8 cores are the fewest on which one host is a small part of the mesh and none is saturated otherwise.
 2. What does the storm take with all 2 million subscriptions and a connection per publisher? That [needs 16 such hosts](lab-production-scale.md).
+
+The hosts were virtual machines whose processors differ by up to a factor of two, and whose links are tunnels. Other tenants took up to 47% of a host, in bursts, so no run had idle hosts. The builds are 60efa066 and d9f5f8de.
+
+| Eight hosts, seeds 7301 to 7303 | Starts, p50 in ms | p99 | p99 with origin and observer on other hosts | Violations |
+| --- | --- | --- | --- | --- |
+| 0.4, with 16 busy processes on one host | 1,045; 771; 713 | 6,500; 7,033; 7,533 | 5,923; 7,039; 3,724 | 310,000 to 1.1 million late; 8,933, 5 and 227 false ends, and one reappearance |
+| This build, the same | 325; 195; 222 | 3,003; 1,614; 2,968 | 2,944; 1,550; 2,361 | 29,848 late; none; 27,886 late |
+| This build, without those processes | 183; 211; 180 | 689; 1,950; 3,264 | | None; 157 late and 4 stale; 41,166 late, 2 stale and 534 false ends |
+
+**A host that loses CPU time still slows the others,** though less than with 0.4. The runs cannot separate two causes: routes that cross that host's gateways, and the other hosts' own stolen time, which alone gave a p99 of up to 3.3 s.
+Routes follow propagation delay, so nothing moves them off a slow gateway. At 36782dd4, before [a pause needed a saturated host](bugs/pause-for-another-host.md), the p99 was 2,637 and 1,139 ms with those processes, 434 with 6 of them, and 1,311 without, on quieter hosts. That condition is thus not shown to help on real hosts.
+
+With all subscriptions, on 16 hosts, the flags were `--subscribe-sample 1 --dedicated-publishers --dedicated-subscribers 0.02 --frame-interval 5s`. **All three runs failed.**
+
+| ms; the limit is 174 to 179 | One event: p50, p99 | Half of the relays | 90% | The last | Cold table, s | False ends; late starts |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seed 7401, ends | 185; 379 | 618 | 690 | 752 | 19.9 | 123,068; 383,765 |
+| Its starts | 615; 7,010 | 5,185 | 8,000 | 8,471 | | |
+| The same with 0.4, ends | 212; 802 | 1,415 | 1,459 | 1,516 | 29.8 | 162,959; 1,281,725 |
+| Its starts | 1,533; 7,890 | 8,474 | 8,990 | 9,362 | | |
+| Seed 7402, ends | 214; 694 | 1,362 | 1,485 | 1,594 | 45.4 | 179,642; 314,757, and 177 lost frames |
+| Its starts | 508; 6,335 | 6,967 | 7,346 | 8,189 | | |
+
+In the 4 s of the storm of seed 7401, the 26 gateways ran for 55 core-seconds, and their threads waited 1.5 to 4.5 s each for a core. The 574 edges ran for 137, and waited 0.2 to 1.5 s each.
+In seed 7402, the busiest origin showed 255 of its 376 new names after more than 2 s, and relays on 8 hosts refused handshakes for lack of CPU time. From its origin, a start then took 343 ms, or 6.2 s in the slowest 1%.
+So the last are late for two reasons: one origin has more work, and gateways that also forward all frames wait for a core. The first false end of each run was in its cold table. They are not traced.
+
+## What stands in the way
+
+| Target | Result | Obstacle, and its measurement |
+| --- | --- | --- |
+| `production`: starts within twice the floor | 3.2 | The storm comes at once, and takes 13 to 15 core-seconds, 3 of them in the lab. That is 0.4 to 0.5 s of 32 cores, and twice the floor is 0.35 s. The roofline is 4 core-seconds. Starts also [wait 200 ms behind the ends](ends-before-starts.md#ends-beside-starts); without that they took 2.4 or more, and the ends 2.1. |
+| `production`: ends within 1.4 times | 1.6 | The same cores. Without contention, quiet ends already take 1.25. No kind of work has more than a fifth of the storm: live sets, claims, QUIC, and allocation with page faults lead. |
+| 1,000 relays on `tiered`: starts within 3 times | 6.6 | 10 million pairs on the same cores. In the tail, [each gateway is always runnable and gets a fifth of a core](wake-up-batching.md), since the kernel shares cores by process. |
+| `production-1000`: starts within 3 s; cold table within 10 s | 3.8 s; 14.7 s | [The host is full](cold-table-cost.md): 350 core-seconds, of which the lab has 84, QUIC and sockets 70, and page faults 47. In a run with false ends, the kernel left a gateway with 190 links 2 to 3% of a core for 6 s. |
