@@ -123,6 +123,7 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | `notice fixes` 2 | Open: kept as a cost | Known issue; journal/bugs/confirmation-of-expired-ordered-groups.md |
 | `notice fixes` 3 | Open | `TestLateFailbackBehindThePreviousReleaseLosesNoFrame`. A longer production cured takeovers of 3.5 and 6 s, but lost 99 frames instead of 19 at 10 s. |
 | `speed fixes`: a draining origin exits before the last frame has passed a relay of 0.3 | Open, not attempted | 2 of 3 runs on real processes, and 3 of 3 at cd6d6e41. `Shutdown` is nil, and the viewer gets `ErrDeliveryUnknown`. No expected-failure test yet. |
+| `speed fixes`, `second-takeover` (probably a regression) | Open, not attempted | [The record](bugs/late-standby-after-two-takeovers.md). No expected-failure test yet. |
 | `history`, lead on `Unpublish` in a drain | Open | Reproduced, with its cause: `TestDrainingOriginDoesNotWaitForAViewerThatHasChangedItsRoute`; bugs/false-unknown-at-a-draining-origin.md |
 | `frames`, leads on SUBSCRIBE_DROP and on names of 6 ms | Open, not attempted | Not run |
 | K36 | Fixed in part | `TestPeerOfThePreviousReleaseGetsTheFirstGroupOfALogThatHasJustBegun`, `TestStallOfAPeerOfThePreviousReleaseAtATakeoverLosesNoFrame`. Silent losses: 25 of 40,000 schedules before, 3 of 50,000 new ones after, one of which was then fixed. Both ends of a simulated link are the current adapter, so the start behind a real relay of 0.3 that already has the log stays open. |
