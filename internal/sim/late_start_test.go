@@ -46,6 +46,12 @@ func TestOriginRequestsFewestHopsAfterItsPathHasImproved(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "recorded/passing/general-32831384", 100))
 }
 
+// The same with relays of version 0.3. Without that request, the first failure is beyond the seeds of TestRecordedSchedulesPass.
+func TestOriginRequestsFewestHopsAfterItsPathHasImprovedInAMixedMesh(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, findFailingSeed(t, "recorded/passing/general-42002537", 150))
+}
+
 // About one seed in 200 fails. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestStartAtTheHopLimitIsTimely(t *testing.T) {
 	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/hop-limit", 5000))

@@ -77,6 +77,17 @@ func TestPublisherThatLeavesBeforeTheClaimOfItsMoveEndsInTime(t *testing.T) {
 	}
 }
 
+// A pause of bulk work would delay the claim of the move.
+func TestMovedPublisherOfALostOriginIsNoNearDeadline(t *testing.T) {
+	m := startLateMove(t, false)
+	m.first.Publish("unmoved")
+	m.first.GetEndpoint(m.edge).Disconnect()
+	m.AdvanceTime(timing.FreshAge)
+	require.Equal(t, m.first.ID, m.edge.FindAnnounced("live/a").GetOriginID())
+	_, unreachableCount := m.edge.Table.FindExpiries(m.Now + 2*time.Second)
+	require.Equal(t, 1, unreachableCount)
+}
+
 // Each relay runs every 40 ms, so the edge slows its bulk work when the leases of the crashed origin near their end.
 func TestLateRelayEndsNoNameWhosePublisherMovesAfterACrash(t *testing.T) {
 	m, names := nodetest.NewPath(t, 3, false), nodetest.GenerateNames(0, 5000)

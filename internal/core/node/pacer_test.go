@@ -96,9 +96,16 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 	const nameCount, startCount = 5000, 1500 // The starts fill just over one quantum.
 	for _, test := range []struct {
+		lateness     time.Duration
 		lateDuration time.Duration // From the start of the partition.
 		isSaturated  bool
-	}{{2250 * time.Millisecond, true}, {2250 * time.Millisecond, false}, {0, true}} {
+		isPaused     bool
+	}{
+		{50 * time.Millisecond, 2250 * time.Millisecond, true, true},
+		{50 * time.Millisecond, 2250 * time.Millisecond, false, false},
+		{50 * time.Millisecond, 0, true, false},
+		{0, 2250 * time.Millisecond, true, false},
+	} {
 		m := nodetest.NewMesh(t, 0)
 		for range 3 {
 			callCount := 0 // The first result covers the load before the partition.
@@ -111,13 +118,13 @@ func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 		m.AddLink(0, 2, true)
 		m.AddLink(1, 2, true)
 		lost.Publish(nodetest.GenerateNames(0, nameCount)...)
-		runLateTicks(m, 50*time.Millisecond, time.Second)
+		runLateTicks(m, test.lateness, time.Second)
 		lost.GetEndpoint(edge).Disconnect()
-		runLateTicks(m, 50*time.Millisecond, test.lateDuration)
+		runLateTicks(m, test.lateness, test.lateDuration)
 		m.AdvanceTime(timing.FreshAge - test.lateDuration)
 		origin.Publish(nodetest.GenerateNames(nameCount, startCount)...)
 		m.AdvanceTime(3 * timing.Tick)
-		require.Equal(t, test.lateDuration > 0 && test.isSaturated, edge.Announcer.GetStatistics().StartCount < nameCount+startCount, "%+v", test)
+		require.Equal(t, test.isPaused, edge.Announcer.GetStatistics().StartCount < nameCount+startCount, "%+v", test)
 		m.AdvanceTime(4 * time.Second)
 		require.EqualValues(t, nameCount+startCount, edge.Announcer.GetStatistics().StartCount)
 	}
