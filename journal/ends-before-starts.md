@@ -61,4 +61,30 @@ With 1,024, `production` had 1.6 times the floor for its ends, alone and beside 
 - **Beyond the overload cases, more names are stale than before.** At their own size the final rules had no stale name, false end or reappearance in five runs, like cd6d6e41 in three.
   With 170 relays, long names had 9, 12 and 37 stale names, up to 0.54 s late. Builds with nearly the same rules had 0 to 21 in seven runs, and cd6d6e41 had none in three. One of three such upgrades of 150 relays had 72, 13 ms late, and cd6d6e41 none of two.
   The stale names that were examined had left just before the partition, and expired with their origins' tables. Up to 890,000 ends were then written within a second, against 685,000 to 771,000 for cd6d6e41, whose constant pause had started fewer names.
-  That is the probable cause, and was not confirmed. No test in virtual time shows it.
+  The next section traces them.
+
+## Stale names beyond the overload cases
+
+This is open. Long names on 170 relays were run with a log line per tick, expiring cohort and drained queue. Two names had fallen silent 0.5 and 0.65 s before the cut, and were stale inside the region that was cut off.
+
+- **The lead rarely applies.** Nearly every relay had 750 ms, yet the median lease expired at an age of about 4.6 s. More than half of the lost names expired while their origin still had a path, probably because distances are bulk work.
+  For many others, a late stamp had arrived up to a second after the cut, and restarted the 3.5 s of `OriginTimeout`.
+- **The ends then wait for the CPU.** The other 142 relays write their ends at the same moment. A relay of that region noticed an expiry up to 1.3 s late, and needed up to 1.5 s to drain its queue.
+
+| Build | Stale names, one run per figure |
+| --- | --- |
+| cd6d6e41; version 0.4 | 0, 0, 0; 0, 0 |
+| 60efa066, three of them with the log | 9, 12, 3,467, 19, 8, 6, 4 |
+| A watcher's fault ends ordered by their last evidence | 14, 28. The ends ahead of the two names had older evidence, or the names had not yet expired. |
+| That, with a pause for silent publishers on a saturated host | 1, 2 |
+| That order, with the old pause from a lateness of 50 ms | 0, and 15 together with the next row |
+| That order, and origins with a path whose stamps have stopped count towards the 1 s pause | 0, 0, 3, 11, 21. It also paused in the storm before the cut. |
+| The last without the order | 0, 16, 22, 35, 107,601, 171,311 |
+| That, with a lead for such origins too | 12, 3,365, 105,649 |
+| The order, with all late stamps counted towards the 1 s pause | 4, 5. Without the conditions of saturation and lateness 1, and 0 if queued ends also stop all bulk work. |
+| The order, with an `OriginTimeout` of 3 s | 160,277, and 90,687 false ends |
+| [Short rounds during the 1 s pauses](bugs/bulk-round-just-before-an-expiry.md), kept for another failure | 19, 41, 1,609, 6,664; in the next batch 0, 5, 6, 6 beside 4, 6, 8 without |
+
+Other work shared the machine, and the runs on its four busiest cores are left out. None of these was clearly better, so only the last was kept.
+With it, two upgrades of 150 relays had 1 and 3 stale names. The only such run of version 0.4 was invalid.
+`TestLateStampLeavesTheLeadOfALostOrigin` is an expected failure for the late stamp. A fix must not shorten the time that a cut of 2 s leaves for the recovery.

@@ -171,3 +171,8 @@ func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
 func TestRoutesConvergeAfterOverload(t *testing.T) {
 	assert.NoError(t, findOverloadFailure("overload", 31))
 }
+
+// With rounds of the whole size, an edge begins one 3 ms before the leases of a partition expire, and needs 1 s for it.
+func TestBulkWorkBeforeAPartitionExpiresDelaysNoEnd(t *testing.T) {
+	assert.NoError(t, findOverloadFailure("severe-overload", 112))
+}

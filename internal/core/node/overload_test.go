@@ -159,3 +159,22 @@ func TestUrgentOutputPrecedesABacklogInEverySecondRound(t *testing.T) {
 	require.False(t, runRound(), "the round of a tick")
 	require.True(t, runRound())
 }
+
+// No lease can expire during a round, and all relays of a host resume from their pauses together.
+func TestRoundsAreShortBeforeAPartitionExpires(t *testing.T) {
+	const maxRoundBytes = 16 << 10
+	m := nodetest.NewMesh(t, 3)
+	r, lost, input := m.Relays[0], m.Relays[2], m.AddLink(0, 1, true)
+	m.AddLink(0, 2, true)
+	lost.Publish(nodetest.GenerateNames(0, 5000)...)
+	runLateTicks(m, 50*time.Millisecond, time.Second)
+	lost.GetEndpoint(r).Disconnect()
+	runLateTicks(m, 50*time.Millisecond, 2250*time.Millisecond)
+
+	backlog := bytes.Repeat(v1.AppendAnnounce(nil, false, []byte("never/announced"), nil), 20_000)
+	input.ReceiveAnnounce(backlog)
+	r.Run()
+	readBytes := len(backlog) - len(input.PeekAnnounce())
+	require.Positive(t, readBytes)
+	require.LessOrEqual(t, readBytes, maxRoundBytes)
+}
