@@ -224,6 +224,8 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | K15, K19, K32, K37, K45, K62, K70, K71, K84, K87, K95 | Open, not attempted | The expected failures of the known issues |
 | `review` C: bulk work and media precede urgent output; forced collections | Fixed | `TestUrgentOutputPrecedesABacklogInEverySecondRound`, `TestUrgentOutputLeavesBeforeALaterHandlerRuns`, `TestStarvedRelayReleasesMemoryOnlyAfterItsRecovery` |
 | `review` C: datagrams before timers, the mutex, the client loops' lateness, pongs behind a backlog, `SetGCPercent` | Open, not attempted | No expected-failure test yet |
+| New: a round of bulk work delays the ends of a partition | Fixed | `TestRoundsAreShortBeforeAPartitionExpires`, `TestBulkWorkBeforeAPartitionExpiresDelaysNoEnd` |
+| New: stale names with 85 relays per core (a regression of the new pause) | Open after several attempts | `TestLateStampLeavesTheLeadOfALostOrigin`. The old pause is not restored, since it made starts late in every uneven storm at the planned size. |
 | `versions` 6; `protocols` 6; `limits` 1 to 5, 7, 8, 10, 11; the other mismatches of `reports`; `review` A3; L2 to L4, L6 | Open, not attempted | No expected-failure test yet |
 | K2 to K7, K10, K11, K13, K14, K16 to K18, K20 to K22, K34, K38 to K42, K48, K50 to K52, K54, K56, K58 to K61, K64, K66 to K68, K76, K79 to K83, K85, K96, K98, K100 to K109 | Open, not attempted | No expected-failure test yet |
 

@@ -64,7 +64,44 @@ They are crude patches to 0.4, by a model that wrote none of the code. Each row 
 Change 2 saved a third of the relays' CPU time, but added 40 ms to a quiet mesh, delayed frames, and had a threshold for one shape of mesh. Change 3 alters the test, so it only shows that gateways starve, and no later figure uses it.
 With 1 and 2, a rolling upgrade of `flat` still had 17,952 late starts instead of 487,949, and the cold table of 1,000 relays took 19 to 24 s instead of 26 to 28.
 
-@FINAL@
+## After it
+
+One run with the same seed and lab, of 60efa066 with [one later fix](bugs/bulk-round-just-before-an-expiry.md). It passed. Another, beside other work, had 255 ms for the starts' p99.
+
+| ms | Limit | One event: p50, p99 | Half of the relays | 90% | The last | Tail |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cold table | 525 | 1,860; 3,855 | 3,639 | 3,904 | 4,355 | 451 |
+| Clean ends | 172 | 150; 253 | 292 | 316 | 346 | 30 |
+| Starts | 172 | 141; 289 | 393 | 478 | 591 | 113 |
+
+| In the 4 s from the storm's start | Core-seconds | Each computes | Each sends | Each waits for a core | Each waits for input or its next batch | A slice |
+| --- | --- | --- | --- | --- | --- | --- |
+| 574 edges | 47.7 | 1.9% | 0.1% | 5% | 93% | 0.14 ms |
+| 26 gateways | 16.1 | 12% | 3.1% | 17% | 68% | 0.43 ms |
+| The lab's clients; its link emulator | 16.3; 10.5 | | | | | |
+
+| Core-seconds of all relays | Those 4 s | Cold table |
+| --- | --- | --- |
+| Reading live sets and stamps | 13.3 | 5.6 |
+| Writing them | 3.2 | 2.3 |
+| QUIC and its encryption | 9.6 | 10.5 |
+| Reviews of origins | 3.7 | 7.2 |
+| The kernel's sending and receiving | 9.4 | 7.5 |
+| Go's and the kernel's scheduling | 6.9 | 3.6 |
+| Claims in and out | 8.0 | 12.2 |
+| Allocation, collection and page faults | 3.0 | 14.1 |
+| The rest | 7.0 | 7.9 |
+| All | 64 | 71 |
+
+The relays now mostly wait for the network. The last ones are the edges of one distant region, Seoul; why that one was not traced. They need only a quarter less CPU time, but no longer queue for it.
+The cold table is still 8 times its limit, and bound by CPU time. Its page faults have doubled with huge pages, on a virtual machine that returns free memory to its host.
+
+| Step | Starts, p99 in ms; one run each, seed 5203 | Entry, with the gain of each change by itself |
+| --- | --- | --- |
+| cd6d6e41 | 3,137 | |
+| No pause for silent publishers | 1,174 | [Ends before starts](ends-before-starts.md) |
+| And batched wake-ups | 326, and then 275 | [Batching](wake-up-batching.md) |
+| And less work | 218 to 287 | [Live sets](live-set-cost.md), [reviews](origin-reviews.md), [tables](cold-table-cost.md), [packets](packet-cost.md) |
 
 ## Against 0.4
 
@@ -91,7 +128,19 @@ The first run of 0.4 waited 180 core-seconds for its hypervisor, and no other mo
 Quiet starts are no slower. The median of quiet ends is about 4% slower in `production`. In `uneven-storm` on `tiered` it is 9% slower, and their p99 19%, among about 60 events a run. That is not traced.
 With half of the relays of 0.4, one run of `uneven-storm` passed, with starts at 10 times the floor and other work on the machine. Most of the gain thus comes only at the end of an upgrade.
 
-@PEAK@
+### Faults at a storm's peak
+
+These are single runs of 60efa066 with the seeds 7201 to 7203. None had a violation other than late starts. During the first four, the machine lost about a fifth of its CPU time to its hypervisor, and during `upgrade` an eighth.
+
+| Scenario | Late starts | Other runs, with other seeds |
+| --- | --- | --- |
+| `peak-region-cut` | 253,814 | 11, and 12 with the later fix, on a quiet machine. With that seed 0.4 had 121,182, on a noisy one. |
+| `peak-origin-killed` | 0 | 0, against 7,616 with 0.4 |
+| `peak-relays-paused` | 62 | 7, against 112 with 0.4 |
+| `peak-region-restarted`, `peak-busiest-gateway`, `peak-gateway-killed`, `peak-link-capped`, `peak-loss` | 0 | |
+| `upgrade` on `flat` | 22,051 | 23,089, against 972,024 with 0.4, on a noisy machine |
+
+Except for `peak-region-cut`, the other runs are of 7e37c11b.
 
 ### One relay
 
@@ -153,3 +202,5 @@ So the last are late for two reasons: one origin has more work, and gateways tha
 | `production`: ends within 1.4 times | 1.6 | The same cores. Without contention, quiet ends already take 1.25. No kind of work has more than a fifth of the storm: live sets, claims, QUIC, and allocation with page faults lead. |
 | 1,000 relays on `tiered`: starts within 3 times | 6.6 | 10 million pairs on the same cores. In the tail, [each gateway is always runnable and gets a fifth of a core](wake-up-batching.md), since the kernel shares cores by process. |
 | `production-1000`: starts within 3 s; cold table within 10 s | 3.8 s; 14.7 s | [The host is full](cold-table-cost.md): 350 core-seconds, of which the lab has 84, QUIC and sockets 70, and page faults 47. In a run with false ends, the kernel left a gateway with 190 links 2 to 3% of a core for 6 s. |
+| No late start in `peak-*` | Six of eight scenarios | On a quiet machine, the few late starts begin 2 to 3 s after the fault, and the first of each run are at a single relay. They are not traced. With stolen time, the host is saturated as the partition expires, and [starts then pause](ends-before-starts.md) for its ends. |
+| No late start in `upgrade` on `flat` | 22,051 | [A batch of 30 relays takes 127 core-seconds](reroute-cost.md), of which routing is a tenth. Both whole runs lost CPU time to the hypervisor, and the first late start of each began about 2 s after a batch. Five shortened runs on a quiet machine passed. |
