@@ -27,6 +27,9 @@ func (r *Record) GetCachedBytes() int {
 // blockLength bounds the entries that an insertion or a removal moves.
 const blockLength = 128
 
+// minReleasedEntries keeps a log of few records from reallocating its arrays at each eviction.
+const minReleasedEntries = 16
+
 // block has the records that start within blockLength indices of one group, in order. There is at least one.
 type block struct {
 	start               Position
@@ -49,6 +52,7 @@ type cache struct {
 	arrivals         []arrival // Oldest first.
 
 	byteCount, entryCount        int
+	peakEntryCount               int    // Since the last releaseCapacity.
 	maxGroupBytes, maxEntryBytes int    // Of all that have been stored.
 	maxIndex                     uint64 // Likewise.
 }
@@ -117,10 +121,11 @@ func (c *cache) insertRecord(record Record, now timing.Time) {
 	c.stored.Add(record.Range)
 	c.byteCount += added.GetCachedBytes()
 	c.entryCount++
+	c.peakEntryCount = max(c.peakEntryCount, c.entryCount)
 	c.maxIndex = max(c.maxIndex, start.Index)
 	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, b.groupBytes), max(c.maxEntryBytes, added.GetCachedBytes())
 	if len(c.arrivals) > 2*c.entryCount {
-		c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return c.resolveArrival(a) == nil })
+		c.removeStaleArrivals()
 	}
 	c.arrivals = append(c.arrivals, arrival{start, now})
 }
@@ -135,8 +140,23 @@ func (c *cache) removeEntry(position Position) Record {
 	}
 	c.stored.Remove(removed.Range)
 	c.byteCount -= removed.GetCachedBytes()
-	c.entryCount--
+	if c.entryCount--; 2*c.entryCount+minReleasedEntries < c.peakEntryCount {
+		c.releaseCapacity()
+	}
 	return removed.Record
+}
+
+// releaseCapacity frees the array elements of removed entries, which byteCount does not include.
+func (c *cache) releaseCapacity() {
+	c.removeStaleArrivals()
+	c.arrivals, c.blocks, c.peakEntryCount = append([]arrival(nil), c.arrivals...), append([]*block(nil), c.blocks...), c.entryCount
+	for _, b := range c.blocks {
+		b.entries = slices.Clone(b.entries)
+	}
+}
+
+func (c *cache) removeStaleArrivals() {
+	c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return c.resolveArrival(a) == nil })
 }
 
 func (c *cache) resolveArrival(a arrival) *entry {

@@ -100,3 +100,24 @@ func TestEndedLogWaitsForAStalledConsumer(t *testing.T) {
 	p.runUntilIdle()
 	require.Equal(t, makeReception(20, ResultComplete), p.viewer.getReception())
 }
+
+func TestTrimmedCacheReleasesTheArraysOfItsEvictedEntries(t *testing.T) {
+	const groupCount = 16
+	var c cache
+	for index := range uint64(blockLength) { // Each block keeps its last entry.
+		for group := range uint64(groupCount) {
+			c.insertRecord(MakeObjectRecord(Position{group, index}, &Object{}), 0)
+		}
+	}
+	getArrayEnds := func() (*arrival, *entry) {
+		entries := c.blocks[0].entries
+		return &c.arrivals[:cap(c.arrivals)][cap(c.arrivals)-1], &entries[:cap(entries)][cap(entries)-1]
+	}
+	fullArrivals, fullEntries := getArrayEnds()
+	for c.entryCount > groupCount {
+		c.removeEntry(c.findOldestEntry().Range.Start)
+	}
+	trimmedArrivals, trimmedEntries := getArrayEnds()
+	require.NotSame(t, fullArrivals, trimmedArrivals)
+	require.NotSame(t, fullEntries, trimmedEntries)
+}

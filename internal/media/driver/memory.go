@@ -18,11 +18,17 @@ const (
 	minHeavyBytes = 64 << 10
 )
 
-// memoryState counts the memory that the remote sides of a loop's sessions make it hold: incomplete input and unsent output.
+// memoryState counts the memory that the remote sides of a loop's sessions make it hold: incomplete input, unsent output and the state of protocols.
 type memoryState struct {
 	heldBytes, maxHeldBytes int
 	onExcess                func(session *Session)
 	heavySessions           map[*Session]struct{} // The open sessions of clients with at least minHeavyBytes.
+}
+
+// MemoryReleaser is a Protocol that can do without a part of its held bytes.
+type MemoryReleaser interface {
+	// ReleaseMemory is called before its session would be closed for its held bytes. Releasing half of them prevents that.
+	ReleaseMemory()
 }
 
 // LimitHeldBytes makes the loop close sessions of clients while GetHeldBytes exceeds maxBytes: the largest one of the
@@ -34,13 +40,14 @@ func (l *Loop) LimitHeldBytes(maxBytes int, onExcess func(session *Session)) {
 // SetMaxHeldBytes replaces the maxBytes of LimitHeldBytes.
 func (l *Loop) SetMaxHeldBytes(maxBytes int) { l.memory.maxHeldBytes = maxBytes }
 
-// GetHeldBytes returns the memory of the incomplete input and the unsent output of all sessions.
+// GetHeldBytes returns the sum of Session.AddHeldBytes, which includes incomplete input and unsent output.
 func (l *Loop) GetHeldBytes() int { return l.memory.heldBytes }
 
 // CountClientBytes returns how many bytes of group streams have been sent to clients.
 func (l *Loop) CountClientBytes() uint64 { return l.scheduler.clientBytes }
 
-func (s *Session) addHeldBytes(byteCount int) {
+// AddHeldBytes charges the session for memory that its remote side makes the Protocol hold. A negative byteCount releases it.
+func (s *Session) AddHeldBytes(byteCount int) {
 	if s.isClosed {
 		return
 	}
@@ -71,6 +78,12 @@ func (m *memoryState) enforceLimit() {
 				largest = s
 			}
 		}
+		if releaser, canRelease := largest.protocol.(MemoryReleaser); canRelease {
+			previousBytes := largest.heldBytes
+			if releaser.ReleaseMemory(); largest.heldBytes <= previousBytes/2 {
+				continue
+			}
+		}
 		reason := fmt.Sprintf("incomplete frames and unread output of the session hold %d KiB, and the relay's share for them is used up (max-cache-mib)",
 			largest.heldBytes>>10)
 		largest.Abort(transport.CodeLimitExceeded, reason)
@@ -92,6 +105,6 @@ func (s *Stream) updateHeldBytes() {
 	if out.flow != nil && !out.isClosed {
 		heldBytes += queuedStreamBytes
 	}
-	s.session.addHeldBytes(heldBytes - s.heldBytes)
+	s.session.AddHeldBytes(heldBytes - s.heldBytes)
 	s.heldBytes = heldBytes
 }

@@ -86,7 +86,7 @@ func (s *Session) Abort(code transport.ErrorCode, reason string) {
 }
 
 func (s *Session) markClosed() {
-	s.addHeldBytes(-s.heldBytes)
+	s.AddHeldBytes(-s.heldBytes)
 	s.isClosed = true
 }
 

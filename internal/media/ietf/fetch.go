@@ -180,11 +180,17 @@ func (f *fetch) handleEvent(event *media.Event) {
 // addCollectedBytes ends a fetch at its limit. The response states that the rest is unknown, so the client can ask for that again.
 func (f *fetch) addCollectedBytes(byteCount int) {
 	s := f.session
-	f.collectedBytes, s.collectedBytes = f.collectedBytes+byteCount, s.collectedBytes+byteCount
-	if len(f.uncovered) > 0 && (f.collectedBytes > maxFetchBytes || s.collectedBytes > maxSessionFetchBytes) {
+	if f.setCollectedBytes(f.collectedBytes + byteCount); len(f.uncovered) > 0 && (f.collectedBytes > maxFetchBytes || s.collectedBytes > maxSessionFetchBytes) {
 		s.config.LogProblem("shortened the response to a FETCH", "name", f.requested.Broadcast, "bytes", f.collectedBytes)
 		f.writeEntries()
 	}
+}
+
+// setCollectedBytes charges the session, because the entries outlast their eviction from the cache.
+func (f *fetch) setCollectedBytes(byteCount int) {
+	f.session.driver.AddHeldBytes(byteCount - f.collectedBytes)
+	f.session.collectedBytes += byteCount - f.collectedBytes
+	f.collectedBytes = byteCount
 }
 
 func (f *fetch) handleStart(info *media.LogInfo) {
@@ -330,8 +336,8 @@ func (f *fetch) writeDataStream(defaultPriority uint8) {
 		stream.WriteFrame(s.scratch, o.Payload)
 	}
 	stream.Finish()
-	s.collectedBytes -= f.collectedBytes // The driver counts them now.
-	f.entries, f.collectedBytes, f.hasDataStream = nil, 0, true
+	f.setCollectedBytes(0) // The stream counts them now.
+	f.entries, f.hasDataStream = nil, true
 }
 
 // HandleWriteEnd implements driver.WriteObserver for the data stream.
@@ -366,7 +372,7 @@ func (f *fetch) endWithError(done moqt.Message) {
 }
 
 func (f *fetch) handleClose() {
-	f.session.collectedBytes -= f.collectedBytes
+	f.setCollectedBytes(0)
 	if f.stopWaitingForJoin(); f.joined != nil {
 		f.joined.fetches = slices.DeleteFunc(f.joined.fetches, func(other *fetch) bool { return other == f })
 		f.joined.sendDoneIfFlushed()

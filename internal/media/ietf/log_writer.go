@@ -50,6 +50,7 @@ type group struct {
 	finishedSubgroups      []byte // See logObject.finished.
 	openCount, streamCount int
 	inputTime              time.Duration
+	heldBytes              int // Its part of upstream.heldBytes.
 
 	hasEnd, hasDatagram bool
 	lacksStart          bool // Its next object is the first that has arrived, and others may precede it.
@@ -88,6 +89,7 @@ func (u *upstream) openGroup(number uint64) *group {
 		u.settleGaps()
 		u.begun.Add(media.Range{End: u.begun[media.MaxRanges/2].End})
 	}
+	u.updateGroupBytes(g)
 	u.reviewGroups()
 	return g
 }
@@ -131,6 +133,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 	u.fill.hasReachedLargest = u.fill.hasReachedLargest || o.Compare(u.fill.largest) >= 0
 	u.writeRecord(media.MakeObjectRecord(g.next, encodeObject(o, u.timescale)))
 	g.next.Index++
+	u.updateGroupBytes(g)
 	u.session.config.OnObject()
 }
 
@@ -183,9 +186,17 @@ func (u *upstream) closeGroup(g *group, isFinal bool) {
 	}
 	g.isClosed, g.isFinal, u.hasSimpleGroup = true, isFinal, u.hasSimpleGroup || g.streamCount == 1
 	u.unfinished = slices.DeleteFunc(u.unfinished, func(other *group) bool { return other == g })
-	if u.finished = append(u.finished, g); len(u.finished) > maxClosedGroups {
-		delete(u.groups, u.finished[0].next.Group)
-		u.finished = u.finished[1:]
+	u.finished = append(u.finished, g)
+	u.limitClosedGroups(maxClosedGroups)
+}
+
+// limitClosedGroups forgets all but the latest maxCount. A late object of a forgotten group is reported as a loss.
+func (u *upstream) limitClosedGroups(maxCount int) {
+	for ; len(u.finished) > maxCount; u.finished = u.finished[1:] {
+		g := u.finished[0]
+		delete(u.groups, g.next.Group)
+		u.addHeldBytes(-g.heldBytes)
+		u.finished[0] = nil
 	}
 }
 

@@ -35,7 +35,10 @@ func (u *upstream) writeRecord(record media.Record) {
 		if err := u.writer.WriteRecord(record); err != nil { // Viewers report the gap.
 			u.logProblem("dropped an object", err)
 		}
-	} else if m.held, m.heldBytes = append(m.held, record), m.heldBytes+record.GetCachedBytes(); m.hasReachedGroup && !u.awaitsFill() || m.heldBytes > maxHeldBytes {
+		return
+	}
+	m.held, m.heldBytes = append(m.held, record), m.heldBytes+record.GetCachedBytes()
+	if u.addHeldBytes(record.GetCachedBytes()); m.hasReachedGroup && !u.awaitsFill() || m.heldBytes > maxHeldBytes {
 		u.openLog()
 	}
 }
@@ -47,6 +50,7 @@ func (u *upstream) openLog() *media.Writer {
 			Header: *u.header, OnChange: u.session.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch, IsEnding: u.isEnding, Records: u.move.held,
 		})
 		u.move.held = nil
+		u.addHeldBytes(-u.move.heldBytes)
 	}
 	return u.writer
 }

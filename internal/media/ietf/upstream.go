@@ -47,6 +47,7 @@ type upstream struct {
 	// fetchesSingleGroups is set once the client has refused a FETCH of several groups.
 	fetchesSingleGroups bool
 	move                move
+	heldBytes           int // Its part of the session's.
 
 	done        *moqt.Message // The PUBLISH_DONE, or nil.
 	streamCount uint64        // Of the data streams that have begun.
@@ -358,6 +359,7 @@ func (u *upstream) failTrack(code transport.ErrorCode) {
 
 func (u *upstream) closeUpstream() {
 	s := u.session
+	u.addHeldBytes(-u.heldBytes)
 	if u.isClosed = true; u.header == nil && u.requestID != 0 {
 		s.early.unansweredCount--
 	}
