@@ -12,24 +12,28 @@ import (
 // announceBudget is the rate limit of one account.
 type announceBudget struct {
 	messages, bytes *rate.Limiter
+	newBytes        *rate.Limiter // Those of the starts that need room in the routing table.
 	hasRemovalTimer bool
 }
 
-// newAnnounceBudget returns factor times the budget of a session, except for the burst of bytes: it occupies
-// every link, and other tenants' starts wait behind it. A burst holds any batch that Batch.IsFull allows.
+// newAnnounceBudget returns factor times the budget of a session, except for the burst of new names' bytes: it occupies
+// every link, and other tenants' starts wait behind it. A move can repeat all that the account holds.
+// A burst holds any batch that Batch.IsFull allows.
 func newAnnounceBudget(settings config.Limits, factor int) *announceBudget {
 	newLimiter := func(perSecond, burst int) *rate.Limiter {
 		return rate.NewLimiter(rate.Limit(multiplyFactors(perSecond, factor)), max(perSecond, burst))
 	}
+	bytesPerSecond, sessionBytes := multiplyFactors(settings.MaxSessionAnnounceKiB, 1<<10), multiplyFactors(settings.MaxSessionNameMiB, 1<<20)
 	return &announceBudget{
 		messages: newLimiter(settings.MaxSessionAnnounceRate, multiplyFactors(settings.MaxSessionBroadcasts, factor)),
-		bytes:    newLimiter(multiplyFactors(settings.MaxSessionAnnounceKiB, 1<<10), multiplyFactors(settings.MaxSessionNameMiB, 1<<20)),
+		bytes:    newLimiter(bytesPerSecond, multiplyFactors(sessionBytes, factor)),
+		newBytes: newLimiter(bytesPerSecond, sessionBytes),
 	}
 }
 
 func (b *announceBudget) isUnused(now time.Time) bool {
 	isFull := func(limiter *rate.Limiter) bool { return limiter.TokensAt(now) >= float64(limiter.Burst()) }
-	return isFull(b.messages) && isFull(b.bytes)
+	return isFull(b.messages) && isFull(b.bytes) && isFull(b.newBytes)
 }
 
 // Batch is a series of announcements of one session, which are paid for together.
@@ -38,6 +42,7 @@ type Batch struct {
 	// MessageCount is the number of messages to pay for.
 	MessageCount int
 	nameBytes    int
+	newNameBytes int
 	// table has the starts of the batch subtracted.
 	table                  TableUsage
 	isLastStartProvisional bool
@@ -89,6 +94,7 @@ func (b *Batch) acquireBroadcast(nameBytes int, recordCount int) *Refusal {
 	}
 	b.table.FreeCount -= recordCount
 	b.nameBytes += nameBytes
+	b.newNameBytes += recordCount * nameBytes
 	return nil
 }
 
@@ -111,13 +117,16 @@ func (s *Session) ReleaseAllBroadcasts() {
 
 // ReserveRate pays for the batch, and returns how long the session must wait before its next one.
 func (b *Batch) ReserveRate() (delay time.Duration) {
-	if b.MessageCount == 0 { // Ends are free, even while the credential is over its rate.
-		return 0
-	}
 	now := time.Now()
+	reserveTokens := func(limiter *rate.Limiter, count int) time.Duration {
+		if count == 0 { // Ends wait for no debt of the credential, and moves for none of its new names.
+			return 0
+		}
+		return limiter.ReserveN(now, count).DelayFrom(now)
+	}
 	for _, account := range b.session.accounts[:scopeRelay] {
 		budget := account.announcements
-		delay = max(delay, budget.messages.ReserveN(now, b.MessageCount).DelayFrom(now), budget.bytes.ReserveN(now, b.nameBytes).DelayFrom(now))
+		delay = max(delay, reserveTokens(budget.messages, b.MessageCount), reserveTokens(budget.bytes, b.nameBytes), reserveTokens(budget.newBytes, b.newNameBytes))
 	}
 	return delay
 }

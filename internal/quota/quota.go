@@ -122,24 +122,63 @@ type Session struct {
 func (l *Ledger) OpenSession(credential string) (*Session, *Refusal) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	s := l.openSessionLocked(credential)
+	if refusal := s.closeIfExcessLocked(); refusal != nil {
+		return nil, refusal
+	}
+	return s, nil
+}
+
+// OpenExcessSession is OpenSession without its limits, for a session that may replace a dead one. The caller later calls CloseIfExcess.
+func (l *Ledger) OpenExcessSession(credential string) *Session {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.openSessionLocked(credential)
+}
+
+func (l *Ledger) openSessionLocked(credential string) *Session {
 	shared := l.credentials[credential]
 	if shared == nil {
 		shared = &account{}
 	}
-	s := &Session{ledger: l, credential: credential, accounts: [scopeCount]*account{{}, shared, &l.relay}}
-	if refusal := s.acquireLocked(resourceSessions, 1); refusal != nil {
-		return nil, refusal
-	}
 	if credential != "" {
 		l.credentials[credential] = shared
 	}
-	return s, nil
+	s := &Session{ledger: l, credential: credential, accounts: [scopeCount]*account{{}, shared, &l.relay}}
+	s.addLocked(resourceSessions, 1)
+	return s
+}
+
+// IsExcess reports whether the session's credential or relay has more sessions than its limit.
+func (s *Session) IsExcess() bool {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	return s.checkLimitsLocked(resourceSessions, 0) != nil
+}
+
+// CloseIfExcess closes the session and returns the exceeded limit if IsExcess holds.
+func (s *Session) CloseIfExcess() *Refusal {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	return s.closeIfExcessLocked()
+}
+
+func (s *Session) closeIfExcessLocked() *Refusal {
+	refusal := s.checkLimitsLocked(resourceSessions, 0)
+	if refusal != nil {
+		s.closeLocked()
+	}
+	return refusal
 }
 
 // Close releases all that the session holds. Later calls of any method change no account.
 func (s *Session) Close() {
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()
+	s.closeLocked()
+}
+
+func (s *Session) closeLocked() {
 	for resource, amount := range s.accounts[scopeSession].amounts {
 		s.addLocked(Resource(resource), -amount)
 	}
@@ -172,11 +211,6 @@ func (s *Session) CountCredentialSessions() int {
 	return int(s.accounts[scopeCredential].amounts[resourceSessions])
 }
 
-// HasSameCredential reports whether both sessions share an account.
-func (s *Session) HasSameCredential(other *Session) bool {
-	return s.accounts[scopeCredential] == other.accounts[scopeCredential]
-}
-
 // GetAmount returns how much of resource the session holds.
 func (s *Session) GetAmount(resource Resource) int {
 	s.ledger.mutex.Lock()
@@ -199,12 +233,20 @@ func (s *Session) Release(resource Resource, amount int) {
 }
 
 func (s *Session) acquireLocked(resource Resource, amount int64) *Refusal {
+	refusal := s.checkLimitsLocked(resource, amount)
+	if refusal == nil {
+		s.addLocked(resource, amount)
+	}
+	return refusal
+}
+
+// checkLimitsLocked returns the limit that a further amount of resource would exceed, or nil.
+func (s *Session) checkLimitsLocked(resource Resource, amount int64) *Refusal {
 	for scope, account := range s.accounts {
 		if limit := s.ledger.limits[scope][resource]; limit.refusal != nil && amount > limit.maximum-account.amounts[resource] {
 			return limit.refusal
 		}
 	}
-	s.addLocked(resource, amount)
 	return nil
 }
 

@@ -84,6 +84,21 @@ func TestReconnectionGainsNoNewBurst(t *testing.T) {
 	}
 }
 
+func TestMoveOfAllThatACredentialMayHoldDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := NewLedger(defaults)
+		for range defaults.CredentialPublishFactor {
+			session := openSession(t, ledger, "a")
+			for range defaults.MaxSessionNameMiB << 10 {
+				batch := session.StartBatch(TableUsage{})
+				batch.MessageCount++
+				require.Nil(t, batch.AcquireTakeover(1024))
+				require.Zero(t, batch.ReserveRate())
+			}
+		}
+	})
+}
+
 func TestCloseReleasesEverythingOnce(t *testing.T) {
 	limits := defaults
 	limits.MaxCredentialSubscriptions = 2

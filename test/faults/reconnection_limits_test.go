@@ -15,6 +15,7 @@ import (
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 // startLimitedRelay sets limit to 1. It returns the paths and queries of the URLs for two credentials.
@@ -69,6 +70,32 @@ func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
 			useLimit(t, dialClient(t, "https://"+path.address+query), other, "live/first")
 			path.setProperties(netem.Properties{Loss: 1})
 			useLimit(t, dialClient(t, "https://"+relay.clientAddress+query), other, "live/second")
+		})
+	}
+}
+
+func TestOnlyLiveSessionsCountAgainstALimitOnSessions(t *testing.T) {
+	for _, limit := range []string{"max-credential-sessions", "max-client-sessions"} {
+		runVirtualSubtest(t, limit, func(t *testing.T) {
+			relay, query, _ := startLimitedRelay(t, limit)
+			path, url := startPath(t, relay.clientAddress, netem.Properties{}), "https://"+relay.clientAddress+query
+			dialClient(t, "https://"+path.address+query)
+			startTime := time.Now()
+			_, err := client.Dial(t.Context(), url, client.Options{TLS: unverifiedTLS})
+			require.ErrorContains(t, err, limit)
+			require.Less(t, time.Since(startTime), time.Second)
+
+			path.setProperties(netem.Properties{Loss: 1})
+			excess, err := clientquic.Dial(t.Context(), url, clientquic.DialOptions{TLS: unverifiedTLS})
+			require.NoError(t, err)
+			path.setProperties(netem.Properties{}) // The cut has been too short.
+			<-excess.Context().Done()
+			require.Less(t, time.Since(startTime), 4*time.Second)
+
+			path.setProperties(netem.Properties{Loss: 1})
+			successor := dialClient(t, url)
+			require.NoError(t, successor.Publish(nil, "live"))
+			recordWatch(t, successor, "").waitForCounts(t, eventCounts{1, 0}, 3*time.Second)
 		})
 	}
 }

@@ -2,12 +2,15 @@ package claims
 
 import (
 	"maps"
+	"slices"
 
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // Config.MaxBroadcasts must not refuse a publisher that moves to another relay after a drain or a crash. It therefore
-// counts no publication that has expired, and one fewer than a name has if it has several.
+// counts no publication that has expired. It also exempts the second one of each publisher of a name, and the second of the name's others.
 
 const (
 	// maxRecordFactor times Config.MaxBroadcasts bounds the publications that have not ended, counted or not.
@@ -27,24 +30,64 @@ func (t *Table) countFreeRecords() int {
 	return min(maxRecordFactor*t.config.MaxBroadcasts, MaxPublications) - t.records.CountValues() + t.statistics.TombstoneCount
 }
 
-// NeedsCapacity reports whether a new publication of name would reduce CountFreeCapacity.
-func (t *Table) NeedsCapacity(name []byte) bool { return !hasOneLivePublication(t.FindName(name)) }
+// NeedsCapacity reports whether a new publication of name and run would reduce CountFreeCapacity.
+func (t *Table) NeedsCapacity(name []byte, run publisher.Run) bool {
+	return !isExemptSibling(t.FindName(name), run)
+}
+
+// CountPreviousPublications returns how many publications of this relay's earlier processes the other relays still count. This one lacks their claims.
+func (t *Table) CountPreviousPublications() (count int) {
+	for _, set := range t.localRoute.origin.sets {
+		if !set.IsLocal() && set.IsLeased() {
+			count += set.CountStamped()
+		}
+	}
+	return count
+}
+
+// IsPreviousCountDue reports whether a peer has yet to send a live set for CountPreviousPublications, which can follow the table.
+func (t *Table) IsPreviousCountDue() bool {
+	return t.clock.Now-t.clock.StartedAt < timing.Lease &&
+		slices.ContainsFunc(t.localRoute.origin.sets, func(set *lease.Set) bool { return set.GetVersion() < set.GetLatestVersion() })
+}
 
 // hasCapacity reports whether the table takes a sibling of first, which is nil for a new name.
-func (t *Table) hasCapacity(first *Publication) bool {
-	return !t.IsFull() || hasOneLivePublication(first) && t.countFreeRecords() > 0
+func (t *Table) hasCapacity(first *Publication, run publisher.Run) bool {
+	return !t.IsFull() || t.countFreeRecords() > 0 && isExemptSibling(first, run)
 }
 
 func (p *Publication) isLive() bool { return !p.hasFlag(flagEnded | flagExpired) }
 
-func hasOneLivePublication(first *Publication) (isFound bool) {
-	for p := range first.IterateSiblings() {
-		if p.isLive() && isFound {
-			return false
+// exemptionCounter takes the live publications of one name, in any order.
+type exemptionCounter struct {
+	countsByPublisher map[publisher.Run]int
+	unpairedCount     int
+}
+
+// addPublication reports whether the publication is exempt.
+func (c *exemptionCounter) addPublication(run publisher.Run) bool {
+	if run != 0 {
+		run = run.GetPublisher()
+		if c.countsByPublisher[run]++; c.countsByPublisher[run] == 2 {
+			return true
 		}
-		isFound = isFound || p.isLive()
 	}
-	return isFound
+	c.unpairedCount++
+	return c.unpairedCount == 2
+}
+
+// isExemptSibling reports whether a further publication of run, with the name of first, would be exempt. It accepts nil.
+func isExemptSibling(first *Publication, run publisher.Run) bool {
+	if first == nil {
+		return false
+	}
+	counter := exemptionCounter{countsByPublisher: map[publisher.Run]int{}}
+	for p := range first.IterateSiblings() {
+		if p.isLive() {
+			counter.addPublication(p.GetRun())
+		}
+	}
+	return counter.addPublication(run)
 }
 
 // addToUncounted adds count to Statistics.UncountedCount if that includes p.
@@ -54,21 +97,14 @@ func (p *Publication) addToUncounted(count int) {
 	}
 }
 
-// updateExemption sets detail.isExempt for the second live publication of a name, and for no other.
+// updateExemption maintains detail.isExempt for the publications of a name.
 func updateExemption(first *Publication) {
-	liveCount, hasPassedExempt := 0, false
+	counter := exemptionCounter{countsByPublisher: map[publisher.Run]int{}}
 	for p := range first.IterateSiblings() {
-		if p.isLive() {
-			liveCount++
-		}
-		wasExempt, isExempt := p.getDetail().isExempt, p.isLive() && liveCount == 2
-		if isExempt != wasExempt {
+		if isExempt := p.isLive() && counter.addPublication(p.GetRun()); isExempt != p.getDetail().isExempt {
 			p.addToUncounted(-1)
 			p.editDetail().isExempt = isExempt
 			p.addToUncounted(1)
-		}
-		if hasPassedExempt = hasPassedExempt || wasExempt; hasPassedExempt && liveCount >= 2 {
-			return
 		}
 	}
 }

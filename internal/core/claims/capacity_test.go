@@ -87,3 +87,35 @@ func TestReviewReportsANameOnceForAllOfItsPublications(t *testing.T) {
 	table.Review()
 	require.Equal(t, len(names), counter.callCount)
 }
+
+func TestEachPublisherOfANameCanMoveOnceInAFullTable(t *testing.T) {
+	for _, publisherCount := range []uint64{1, 2, 3, 20} {
+		m, config := nodetest.NewMesh(t, 0), node.Config{MaxBroadcasts: 100}
+		first, second := m.AddRelay(config), m.AddRelay(config)
+		m.AddLink(0, 1, false)
+		publishAll := func(r *nodetest.Relay) (publishers []*nodetest.Publisher) {
+			for index := range publisherCount {
+				publishers = append(publishers, r.AddAuthenticatedPublisher("tenant", index+1))
+				publishers[index].Publish("x")
+			}
+			m.AdvanceTime(2 * time.Second)
+			return publishers
+		}
+		previous := publishAll(first)
+		first.Publish(nodetest.GenerateNames(0, first.Table.CountFreeCapacity())...)
+		m.AdvanceTime(time.Second)
+		publishAll(second)
+		if publisherCount > 1 {
+			require.ErrorIs(t, second.AddAuthenticatedPublisher("tenant", 1).Session.Publish([]byte("x"), 1), claims.ErrTableFull)
+		}
+		for _, publisher := range previous {
+			publisher.Session.Close()
+		}
+		m.AdvanceTime(20 * time.Second)
+		for _, r := range m.Relays {
+			require.Equal(t, second.ID, r.FindAnnounced("x").GetOriginID())
+			require.Zero(t, r.Table.CountFreeCapacity())
+			require.EqualValues(t, min(publisherCount-1, 1), r.Table.GetStatistics().UncountedCount)
+		}
+	}
+}

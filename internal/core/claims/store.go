@@ -92,7 +92,7 @@ func (o *origin) removeByID(p *Publication) {
 func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publisher.Run, first *Publication) *Publication {
 	t := o.table
 	first, siblingCount := pruneSiblings(first)
-	if !t.hasCapacity(first) || siblingCount >= maxSiblings {
+	if !t.hasCapacity(first, run) || siblingCount >= maxSiblings {
 		return nil
 	}
 	index := t.records.AllocateValue()

@@ -67,16 +67,22 @@ func (r *Registry) isTableComplete() bool { return r.clock.Now-r.clock.StartedAt
 
 func (r *Registry) mayLackRecords() bool { return !r.isTableComplete() || r.table.IsSynchronizing() }
 
-// findRun returns the Run of a start among the records of its name, and the ID of the publication that it continues, or 0.
-func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID uint64) {
+// GetRun returns the Run of the session's starts with hopID, without what the origin knows of their names.
+func (s *Session) GetRun(hopID uint64) Run {
 	if hopID != s.lastHopID {
 		s.lastHopID, s.lastRun = hopID, computeRun(s.config.Credential, hopID)
 	}
+	return s.lastRun
+}
+
+// findRun returns the Run of a start among the records of its name, and the ID of the publication that it continues, or 0.
+func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID uint64) {
+	run = s.GetRun(hopID)
 	isTableComplete, hasEnded, hasUnknownRun, liveCount := s.registry.isTableComplete(), false, false, 0
 	var continued Record
 	for _, record := range records {
 		switch {
-		case !record.Run.hasSamePublisher(s.lastRun):
+		case !record.Run.hasSamePublisher(run):
 			hasUnknownRun = hasUnknownRun || record.Run == 0 && !record.IsEnded
 		case record.IsSuperseded:
 		case !record.IsEnded && (!record.IsLocal || s.registry.publications[record.ID] != nil):
@@ -89,13 +95,13 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	}
 	switch {
 	case liveCount == 0 && hasEnded:
-		return s.lastRun.replaceKind(runRestarted), 0
+		return run.replaceKind(runRestarted), 0
 	case s.registry.mayLackRecords(), liveCount > 1 && continued.Run.IsUnranked():
-		return s.lastRun, continued.ID
+		return run, continued.ID
 	case liveCount == 0 && !hasUnknownRun: // Its earlier claim may have yet to arrive. If that has crossed version 0.3, a restored rank would be a further restart.
-		return s.lastRun, 0
+		return run, 0
 	}
-	return s.lastRun.replaceKind(runContinued), continued.ID
+	return run.replaceKind(runContinued), continued.ID
 }
 
 // RestartRun shows subscribers a restart of a publication whose groups have started again. It ignores one that has ended.

@@ -60,6 +60,7 @@ type Session struct {
 	memoryGuard  *memoryguard.Guard
 	// predecessorChecks has a *sync.Once for each quota.Resource.
 	predecessorChecks sync.Map
+	credentialIndex   int // In Listener.sessionsByCredential.
 	listener          *Listener
 	tcp               *tcpMonitor // Nil unless the session is a WebSocket.
 }
@@ -119,7 +120,7 @@ func (l *Listener) reserveSession(remoteAddress, credential string, authenticati
 	if credential == "" && !l.options.IsDev { // All clients of a development relay are on one host.
 		credential = "host " + identifyHost(remoteAddress)
 	}
-	account, refusal := l.options.Ledger.OpenSession(credential)
+	account, refusal := l.openAccount(credential, identifyHost(remoteAddress))
 	if refusal != nil {
 		l.recordRefusal(remoteAddress, refusal.Reason, refusal)
 		return nil, refusal
@@ -145,6 +146,7 @@ func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	session.listener, session.host = l, identifyHost(session.GetRemoteAddress().String())
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
+	l.sessionsByCredential.addSession(session)
 	l.mutex.Unlock()
 	if session.Conn != nil {
 		l.loopSessionCount.Add(1)
@@ -157,7 +159,13 @@ func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		delete(l.sessions, session)
+		l.sessionsByCredential.removeSession(session)
 	})
+	if refusal := l.confirmAccount(session); refusal != nil {
+		l.recordRefusal(session.GetRemoteAddress().String(), refusal.Reason, refusal)
+		session.Close(transport.CodeLimitExceeded, refusal.Error())
+		return
+	}
 	grant.ScheduleExpiry(session.Context(), func() { session.Close(transport.CodeUnauthorized, "the credentials have expired") })
 	select {
 	case l.accepted <- acceptedSession{session, grant}:

@@ -2,8 +2,11 @@ package clientlisten
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -13,6 +16,8 @@ import (
 const (
 	// predecessorTimeout is the silence after which the Go package gives up a session. A shorter cut must end nothing.
 	predecessorTimeout = 3 * time.Second
+	// maxAdmissionDelay leaves most of the 3 s for which the Go package waits for the answer to its request.
+	maxAdmissionDelay = time.Second
 	// maxPredecessorCount bounds the pings that one session can cause.
 	maxPredecessorCount = 64
 )
@@ -30,20 +35,55 @@ func (s *Session) Acquire(resource quota.Resource, amount int) *quota.Refusal {
 // CloseDeadPredecessors closes the credential's earlier sessions that hold resource and are silent. Later calls for resource only wait for the first.
 func (s *Session) CloseDeadPredecessors(resource quota.Resource) {
 	check, _ := s.predecessorChecks.LoadOrStore(resource, &sync.Once{})
-	check.(*sync.Once).Do(func() { s.listener.closeDeadPredecessors(s, resource) })
+	check.(*sync.Once).Do(func() {
+		s.listener.closeDeadPredecessors(s.Context(), s.Quota.GetCredential(), s.host, func(other *Session) bool {
+			return other.startTime.Before(s.startTime) && other.Quota.GetAmount(resource) > 0
+		})
+	})
 }
 
-// closeDeadPredecessors returns when each predecessor of session has answered a ping or released its quota.
-func (l *Listener) closeDeadPredecessors(session *Session, resource quota.Resource) {
-	ctx, cancel := context.WithTimeout(session.Context(), predecessorTimeout)
+// openAccount is Ledger.OpenSession, except that dead predecessors cause no refusal. If one stays silent, it leaves the decision to confirmAccount.
+func (l *Listener) openAccount(credential, host string) (*quota.Session, *quota.Refusal) {
+	ledger := l.options.Ledger
+	if account, refusal := ledger.OpenSession(credential); refusal == nil {
+		return account, nil
+	}
+	select {
+	case <-l.checkCredentialSessions(credential, host):
+		return ledger.OpenSession(credential)
+	case <-time.After(maxAdmissionDelay):
+		return ledger.OpenExcessSession(credential), nil
+	}
+}
+
+// confirmAccount closes the account of session if it still exceeds a limit on sessions after the check of its predecessors.
+func (l *Listener) confirmAccount(session *Session) *quota.Refusal {
+	if !session.Quota.IsExcess() {
+		return nil
+	}
+	<-l.checkCredentialSessions(session.Quota.GetCredential(), session.host)
+	return session.Quota.CloseIfExcess()
+}
+
+// checkCredentialSessions starts closeDeadPredecessors for all sessions of credential, unless that is running.
+func (l *Listener) checkCredentialSessions(credential, host string) <-chan singleflight.Result {
+	return l.sessionChecks.DoChan(credential, func() (any, error) {
+		l.closeDeadPredecessors(l.acceptContext, credential, host, func(*Session) bool { return true })
+		return nil, nil
+	})
+}
+
+// closeDeadPredecessors returns when each result of listPredecessors has answered a ping or released its quota, or parent is done.
+func (l *Listener) closeDeadPredecessors(parent context.Context, credential, host string, isPredecessor func(*Session) bool) {
+	ctx, cancel := context.WithTimeout(parent, predecessorTimeout)
 	defer cancel()
 	var pings sync.WaitGroup
 	defer pings.Wait()
-	for _, predecessor := range l.listPredecessors(session, resource) {
+	for _, predecessor := range l.listPredecessors(credential, host, isPredecessor) {
 		pings.Go(func() {
 			inputCount := predecessor.GetPinger().GetMeasurement().InputCount
 			_, err := predecessor.Ping(ctx)
-			isSilent := err != nil && session.Context().Err() == nil && predecessor.GetPinger().GetMeasurement().InputCount == inputCount
+			isSilent := err != nil && parent.Err() == nil && predecessor.GetPinger().GetMeasurement().InputCount == inputCount
 			if isSilent || predecessor.Context().Err() != nil {
 				predecessor.Quota.Close()
 				go predecessor.Close(transport.CodeLimitExceeded, "the session is silent, and another one of its credential needs its share of a limit")
@@ -52,21 +92,42 @@ func (l *Listener) closeDeadPredecessors(session *Session, resource quota.Resour
 	}
 }
 
-// listPredecessors returns earlier sessions with the credential of session that hold resource, those of the same host first.
-func (l *Listener) listPredecessors(session *Session, resource quota.Resource) []*Session {
+// listPredecessors returns sessions of credential that satisfy isPredecessor, those of host first.
+func (l *Listener) listPredecessors(credential, host string, isPredecessor func(*Session) bool) []*Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var sameHost, otherHosts []*Session
-	for other := range l.sessions {
+	for _, other := range l.sessionsByCredential[credential] {
 		switch {
-		case !other.Quota.HasSameCredential(session.Quota) || !other.startTime.Before(session.startTime) || other.Quota.GetAmount(resource) == 0:
-		case other.host == session.host:
+		case other.host != host && len(otherHosts) == maxPredecessorCount, !isPredecessor(other):
+		case other.host == host:
 			if sameHost = append(sameHost, other); len(sameHost) == maxPredecessorCount {
 				return sameHost
 			}
-		case len(otherHosts) < maxPredecessorCount:
+		default:
 			otherHosts = append(otherHosts, other)
 		}
 	}
 	return append(sameHost, otherHosts...)[:min(len(sameHost)+len(otherHosts), maxPredecessorCount)]
+}
+
+// sessionsByCredential omits the sessions with an empty credential, which share their account with no other.
+type sessionsByCredential map[string][]*Session
+
+func (m sessionsByCredential) addSession(session *Session) {
+	if credential := session.Quota.GetCredential(); credential != "" {
+		session.credentialIndex, m[credential] = len(m[credential]), append(m[credential], session)
+	}
+}
+
+func (m sessionsByCredential) removeSession(session *Session) {
+	credential := session.Quota.GetCredential()
+	sessions := m[credential]
+	lastIndex := len(sessions) - 1
+	if lastIndex <= 0 {
+		delete(m, credential)
+		return
+	}
+	sessions[lastIndex].credentialIndex, sessions[session.credentialIndex] = session.credentialIndex, sessions[lastIndex]
+	m[credential] = slices.Delete(sessions, lastIndex, lastIndex+1)
 }

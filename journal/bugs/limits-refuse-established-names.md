@@ -1,0 +1,19 @@
+# Limits refused names and sessions that had been admitted
+
+- **Found by** a model tester of 0.4 (`limits` 6, 7, 10 and 11).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| In a full table, a drain ended a name with a standby for good. | Only the second publication of a name was exempt, and the standby had that exemption. | The second publication of each publisher is exempt too. A third is not, so a tenant holds at most twice its share. | `TestNameWithAStandbyMovesInAFullTable`, `TestEachPublisherOfANameCanMoveOnceInAFullTable` |
+| A restarted origin refused 3,750 of 30,000 returning names with `table-share`. | It lacks its predecessor's claims, so the names looked new. | The predecessor's live set says how many there were. Up to that count, a start is treated as a move. | `TestRestartedOriginAdmitsAsManyNamesAsItsPreviousProcess` |
+| A drain of 47 MiB of one credential's names restarted 5,200. | The credential had one session's burst of bytes. | That burst applies to new names. Moves have one of all that the credential may hold. | `TestMoveOfAllThatACredentialMayHoldDoesNotWait` |
+| A publisher that was killed and started again got HTTP 503. | Its dead session counted, and the limits on sessions checked no predecessor. | They check the credential's sessions, once for all concurrent arrivals. | `TestOnlyLiveSessionsCountAgainstALimitOnSessions` |
+
+Two first attempts failed their tests:
+
+- The predecessor's live set is outside the new process's tree, so it arrives about 0.75 s after the table. A refusal for the share, and the review of provisional starts, now wait for it.
+- The check of 3 s outlasted the Go package's dial, which has 3 s too. After 1 s the session is accepted beyond the limit, and served or closed when the check ends.
+
+Suspending the share for a relay's first lease would have been simpler, but a tenant whose excess had been refused would then fill the table at each restart.
+
+**What remains.** A live set does not name credentials, so such a tenant can take a part of the count from another that returns later. A publisher without a hop ID has no run, so with a standby it is still refused in a full table; its move is a restart anyway.
