@@ -7,20 +7,31 @@ import (
 
 // reportToPublishers tells the sessions at this relay what subscribers now see of the name of first.
 func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced bool) {
-	publishers, current := a.table.Publishers, findAnnounced(first)
+	var oldest *claims.Publication
+	for p := range first.IterateSiblings() {
+		if p.IsLocal() && !p.IsEnded() && (oldest == nil || p.ID < oldest.ID) {
+			oldest = p
+		}
+	}
+	if oldest == nil {
+		return
+	}
+	// What contends with a newer local publication also contends with the oldest, unless those two contend with each other.
+	publishers, current, contentionEnd := a.table.Publishers, findAnnounced(first), findContentionEnd(oldest)
+	isTakeoverPending := current == nil && a.isTakeoverPending(first)
+	isAbsenceNew := wasAnnounced || isTakeoverPending && a.hasJustEnded(first)
 	for p := range first.IterateSiblings() {
 		if !p.IsLocal() || p.IsEnded() {
 			continue
 		}
-		switch publishers.HandleContention(p.ID, findContentionEnd(p)); {
+		switch publishers.HandleContention(p.ID, contentionEnd); {
 		case current != nil:
 			publishers.HandleRole(p.ID, p.ID < current.ID)
-		case !a.isTakeoverPending(first):
-			if wasAnnounced {
-				publishers.HandleAbsence(p.ID)
-			}
-		case wasAnnounced || a.hasJustEnded(first): // Other relays can announce either publication meanwhile, so both keep their leases.
+		case !isAbsenceNew:
+		case isTakeoverPending: // Other relays can announce either publication meanwhile, so both keep their leases.
 			publishers.HandleRemoteAbsence(p.ID)
+		default:
+			publishers.HandleAbsence(p.ID)
 		}
 	}
 	if current != nil && current.IsLocal() && a.mayBeAbsentElsewhere(current) {

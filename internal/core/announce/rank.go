@@ -1,7 +1,11 @@
 package announce
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -11,16 +15,33 @@ import (
 // hasJustStarted is true while the announced publication may itself be a standby.
 func (a *Announcer) hasJustStarted() bool { return a.clock.Now-a.clock.StartedAt < timing.Lease }
 
-// markMovedStandby reports whether p is newer than current only because its origin did not know that it continues a standby.
+// reviewMovedStandbys marks the publications that are newer than current only because their origins did not know that they continue standbys.
 // The mark outlasts the standby's earlier publication, which ends with its session. A restored ID never gets it,
 // so two origins whose neighbors disagree about the winner do not exceed each other in turn.
-func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
-	for previous := range p.IterateSiblings() {
-		if previous.ID < current.ID && p.GetRun().IsUnranked() && !previous.IsEnded() && isSameRun(p, previous) {
-			a.movedStandbys.Add(p.Index)
+func (a *Announcer) reviewMovedStandbys(current *claims.Publication) {
+	newer, standbyPublishers := make([]*claims.Publication, 0, 8), make([]publisher.Run, 0, 8)
+	for p := range current.IterateSiblings() {
+		switch {
+		case p.IsEnded():
+		case p.ID < current.ID && p.GetRun() != 0:
+			standbyPublishers = append(standbyPublishers, p.GetRun().GetPublisher())
+		case p.ID > current.ID && p.IsRouted() && !p.IsReplacedAtBorders() && !isSameRun(p, current):
+			newer = append(newer, p)
 		}
 	}
-	return a.movedStandbys.Contains(p.Index)
+	if len(newer) == 0 {
+		return
+	}
+	slices.Sort(standbyPublishers)
+	moved := slices.DeleteFunc(newer, func(p *claims.Publication) bool {
+		if _, wasStandby := slices.BinarySearch(standbyPublishers, p.GetRun().GetPublisher()); wasStandby && p.GetRun().IsUnranked() {
+			a.movedStandbys.Add(p.Index)
+		}
+		return !a.movedStandbys.Contains(p.Index)
+	})
+	if len(moved) > 0 {
+		a.requestRestoredRank(moved, current)
+	}
 }
 
 // markPassedStandbys keeps the rank of a run that continues with the lower ID of next, because previous has lost its route.
@@ -47,13 +68,15 @@ func isDemoted(p *claims.Publication) bool {
 	return false
 }
 
-// requestRestoredRank asks for a higher ID of current.
-// The timeout of standby runs only while current has a route, because its publisher has a whole lease to return.
-func (a *Announcer) requestRestoredRank(standby, current *claims.Publication) {
+// requestRestoredRank asks for an ID of current above those of standbys.
+// Their timeout runs only while current has a route, because its publisher has a whole lease to return.
+func (a *Announcer) requestRestoredRank(standbys []*claims.Publication, current *claims.Publication) {
 	if !current.IsRouted() || a.isMoving(current) {
-		standby.RaiseGate(a.clock.Now)
+		for _, standby := range standbys {
+			standby.RaiseGate(a.clock.Now)
+		}
 	} else if !a.hasJustStarted() && current.GetRun() != 0 {
-		current.ReportOutranked(standby.ID)
+		current.ReportOutranked(slices.MaxFunc(standbys, func(a, b *claims.Publication) int { return cmp.Compare(a.ID, b.ID) }).ID)
 	}
 }
 

@@ -26,8 +26,13 @@ type Statistics struct {
 	ReviewCount   uint64 // Full reviews of origins.
 	DistanceCount uint64 // Received entries of distance vectors.
 	WakeCount     uint64 // Visits of waiting publications.
-	Refusals      [RefusalCount]uint64
+	// SiblingStepCount has the steps of IterateSiblings, which are most of the work for a name with many publications.
+	SiblingStepCount uint64
+	Refusals         [RefusalCount]uint64
 }
+
+// CountSiblingSteps returns Statistics.SiblingStepCount.
+func (t *Table) CountSiblingSteps() uint64 { return t.statistics.SiblingStepCount }
 
 // GetStatistics visits each origin.
 func (t *Table) GetStatistics() Statistics {

@@ -63,7 +63,10 @@ func (o *origin) reportMemberChange(p *Publication) {
 	if !p.IsRouted() || o.table.mayExpire(o.getTimers(), o.table.clock.Now+timing.Tick) {
 		o.requestReview()
 	}
-	if p.cancelWait() || p.IsAnnounced() && p.HasSiblings() && p.IsSilent() { // Another of its run may continue it.
+	switch wasWaiting := p.cancelWait(); {
+	case wasWaiting && p.HasSiblings(): // The local publishers of a name change their states one by one.
+		o.table.addChanged(p)
+	case wasWaiting, p.IsAnnounced() && p.HasSiblings() && p.IsSilent(): // Another of its run may continue it.
 		o.table.reportChange(p)
 	}
 }

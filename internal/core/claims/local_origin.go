@@ -80,11 +80,18 @@ func (o localTable) IsSynchronizing() bool { return o.table.isSynchronizing }
 
 // appendRecords describes first and its siblings. It accepts nil.
 func appendRecords(records []publisher.Record, first *Publication) []publisher.Record {
+	var latestEnds map[publisher.Run]*Publication
 	for p := range first.IterateSiblings() {
 		record := publisher.Record{ID: p.ID, Run: p.GetRun(), Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
 		record.HasRoute, record.IsLeased, record.IsSilent = p.IsRouted(), p.origin.table.clock.Now-p.GetHeardAt() < timing.Lease, p.IsSilent()
 		record.ArrivedAt = p.GetArrivalTime()
-		record.IsSuperseded = !p.IsEnded() && !p.IsLocal() && record.Run != 0 && !record.HasRoute && p.hasEndedSuccessor()
+		if !p.IsEnded() && !p.IsLocal() && record.Run != 0 && !record.HasRoute {
+			if latestEnds == nil {
+				latestEnds = findLatestEnds(first)
+			}
+			ended := latestEnds[record.Run.GetPublisher()]
+			record.IsSuperseded = ended != nil && p.IsSupersededBy(ended)
+		}
 		if p.WasAnnounced() {
 			record.Gate = p.GetGate()
 		}
@@ -135,6 +142,14 @@ func (o localTable) setMark(markID uint64, isPresent bool) {
 func (o localTable) EndPublication(id uint64) {
 	o.endPublication(o.byID[id], true)
 	o.table.Leases.SetLocalState(id, lease.Left)
+}
+
+func (o localTable) EndPublications(ids []uint64) {
+	o.table.isBatchingChanges = true
+	for _, id := range ids {
+		o.EndPublication(id)
+	}
+	o.table.reportBatchedChanges()
 }
 
 func (o localTable) SendStamp(heardAt timing.Time) { o.table.Leases.StampLocalSet(heardAt) }

@@ -180,6 +180,7 @@ func (p *Publication) HasSiblings() bool { return p.getDetail().sibling != 0 }
 func (p *Publication) IterateSiblings() iter.Seq[*Publication] {
 	return func(yield func(*Publication) bool) {
 		for next := p; next != nil && yield(next) && next.HasSiblings(); {
+			p.origin.table.statistics.SiblingStepCount++
 			if next = p.origin.table.getByHandle(next.getDetail().sibling); next == p {
 				return
 			}

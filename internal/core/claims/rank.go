@@ -16,14 +16,15 @@ func (p *Publication) IsSupersededBy(sibling *Publication) bool {
 	return p.GetArrivalTime() <= sibling.GetArrivalTime() && p.GetHeardAt() < sibling.GetArrivalTime()
 }
 
-// hasEndedSuccessor reports whether the publisher of p has continued it in a later session, and has ended the name there.
-func (p *Publication) hasEndedSuccessor() bool {
-	for sibling := range p.IterateSiblings() {
-		if sibling.IsEnded() && p.GetRun().GetPublisher() == sibling.GetRun().GetPublisher() && p.IsSupersededBy(sibling) {
-			return true
+// findLatestEnds returns, for each publisher of the name, the ended publication that has arrived last.
+func findLatestEnds(first *Publication) map[publisher.Run]*Publication {
+	latest := map[publisher.Run]*Publication{}
+	for p := range first.IterateSiblings() {
+		if key := p.GetRun().GetPublisher(); p.IsEnded() && (latest[key] == nil || p.GetArrivalTime() > latest[key].GetArrivalTime()) {
+			latest[key] = p
 		}
 	}
-	return false
+	return latest
 }
 
 // SetSynchronizing says whether the relay waits for a table from its peers, and whether it even lacks the live sets of one.

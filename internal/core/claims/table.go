@@ -202,7 +202,7 @@ func (t *Table) setTimeout(at timing.Time) {
 
 // NeedsReview reports whether Review has work.
 func (t *Table) NeedsReview() bool {
-	return t.CountReviewItems()+len(t.changedOrigins) > 0 || t.Publishers.NeedsReview()
+	return t.CountReviewItems()+len(t.changedOrigins)+len(t.changed) > 0 || t.Publishers.NeedsReview()
 }
 
 // CountReviewItems estimates the work of the next Review, in changes of live sets and in origins.
@@ -213,7 +213,9 @@ func (t *Table) Review() {
 	t.siblingVisitCount = 0
 	t.replaceEndedIncarnation()
 	t.ApplyLiveSets()
-	t.Publishers.Review()
+	for t.Publishers.Review(); len(t.changed) > 0; t.Publishers.Review() {
+		t.reportBatchedChanges()
+	}
 	t.Leases.FlushUrgentChanges()
 	for len(t.dueOrigins)+len(t.changedOrigins) > 0 { // A review or a report can cause further ones.
 		t.isBatchingChanges = true

@@ -43,22 +43,43 @@ func (s *Session) endID(id uint64, applied tableState) {
 	}
 }
 
-// needsDeferral reports whether a publication has a successor at this relay that has just started, and either that continues it or it has a standby.
-func (r *Registry) needsDeferral(id uint64) bool {
-	var hasSuccessor, hasStandby, isContinued bool
-	siblings := r.listSiblings(id)
-	run := siblings[slices.IndexFunc(siblings, func(ended Record) bool { return ended.ID == id && ended.IsLocal })].Run
+// routedSiblings summarizes the publications of a name that have a route. A recent one has just started at this relay.
+type routedSiblings struct {
+	minRecentID, maxRecentID uint64
+	hasOthers                bool
+	continuingPublishers     map[Run]bool // Those of the recent ones that are no restart.
+}
+
+func (r *Registry) summarizeSiblings(siblings []Record, excludedID uint64) routedSiblings {
+	summary := routedSiblings{minRecentID: maxPublicationID}
 	for _, sibling := range siblings {
 		switch local := r.publications[sibling.ID]; {
-		case sibling.ID == id || !sibling.HasRoute:
-		case local != nil && (sibling.ID > id || sibling.Run.Continues(run)) && r.clock.Now-local.startedAt < timing.FreshAge:
-			hasSuccessor = true
-			isContinued = isContinued || sibling.Run.Continues(run)
+		case sibling.ID == excludedID || !sibling.HasRoute:
+		case local == nil || r.clock.Now-local.startedAt >= timing.FreshAge:
+			summary.hasOthers = true
 		default:
-			hasStandby = true
+			if summary.continuingPublishers == nil {
+				summary.continuingPublishers = map[Run]bool{}
+			}
+			if sibling.Run.Continues(sibling.Run) {
+				summary.continuingPublishers[sibling.Run.GetPublisher()] = true
+			}
+			summary.minRecentID, summary.maxRecentID = min(summary.minRecentID, sibling.ID), max(summary.maxRecentID, sibling.ID)
 		}
 	}
-	return hasSuccessor && (hasStandby || isContinued) && !mutation.IsActive(mutation.TakeoverDelay)
+	return summary
+}
+
+// defersEnd reports whether a publication has a recent successor, and either that continues it or it has a standby.
+func (s routedSiblings) defersEnd(ended Record) bool {
+	hasSuccessor, hasStandby := s.maxRecentID > ended.ID, s.hasOthers || s.minRecentID < ended.ID
+	return (s.continuingPublishers[ended.Run.GetPublisher()] || hasSuccessor && hasStandby) && !mutation.IsActive(mutation.TakeoverDelay)
+}
+
+func (r *Registry) needsDeferral(id uint64) bool {
+	siblings := r.listSiblings(id)
+	ended := siblings[slices.IndexFunc(siblings, func(ended Record) bool { return ended.ID == id && ended.IsLocal })]
+	return r.summarizeSiblings(siblings, id).defersEnd(ended)
 }
 
 // endDeferredSiblings ends those that have waited only for the publication with endedID.
@@ -66,23 +87,31 @@ func (r *Registry) endDeferredSiblings(endedID uint64) {
 	if len(r.deferredIDs) == 0 {
 		return
 	}
-	for _, sibling := range slices.Clone(r.listSiblings(endedID)) {
-		if _, isDeferred := r.deferredIDs[sibling.ID]; isDeferred && !r.needsDeferral(sibling.ID) {
-			r.endIfDeferred(sibling.ID)
+	siblings := r.listSiblings(endedID)
+	summary := r.summarizeSiblings(siblings, endedID)
+	var dueIDs []uint64
+	for _, sibling := range siblings {
+		if sibling.IsLocal && !summary.defersEnd(sibling) && r.takeDeferredID(sibling.ID) {
+			dueIDs = append(dueIDs, sibling.ID)
 		}
 	}
+	r.table.EndPublications(dueIDs)
 }
 
-func (r *Registry) endIfDeferred(id uint64) {
-	if _, isDeferred := r.deferredIDs[id]; isDeferred {
-		delete(r.deferredIDs, id)
-		r.table.EndPublication(id)
-	}
+// takeDeferredID reports whether deferredIDs had id.
+func (r *Registry) takeDeferredID(id uint64) bool {
+	_, isDeferred := r.deferredIDs[id]
+	delete(r.deferredIDs, id)
+	return isDeferred
 }
 
 // applyDeferredEnds runs at each tick.
 func (r *Registry) applyDeferredEnds() {
+	var dueIDs []uint64
 	for ; len(r.deferredOrder) > 0 && r.clock.Now-r.deferredOrder[0].leftAt >= timing.StandbyTimeout; r.deferredOrder = r.deferredOrder[1:] {
-		r.endIfDeferred(r.deferredOrder[0].id)
+		if id := r.deferredOrder[0].id; r.takeDeferredID(id) {
+			dueIDs = append(dueIDs, id)
+		}
 	}
+	r.table.EndPublications(dueIDs)
 }

@@ -28,6 +28,8 @@ type Table interface {
 	// FindMoveMark returns the mark of the publication's name and run if HasMoveMark holds for it and the publication may stay silent instead of ending. Otherwise it returns 0.
 	FindMoveMark(id uint64, startedAt timing.Time) MoveMark
 	EndPublication(id uint64)
+	// EndPublications visits the siblings of each name once, however many of ids it has.
+	EndPublications(ids []uint64)
 	// SendStamp declares that each publication's client was heard at heardAt or later, less the lag of its state.
 	SendStamp(heardAt timing.Time)
 	// IsStampAwaited reports whether a relay has asked for stamps between the ticks.
