@@ -10,3 +10,9 @@ func (s *Session) GetCredentialTableBytes() int64 {
 	amounts := &s.accounts[scopeCredential].amounts
 	return amounts[resourceBroadcasts]*broadcastOverheadBytes + amounts[resourceNameBytes]
 }
+
+// AddHeldBytes charges the session for memory that its end would free. A negative byteCount releases it. It takes no lock.
+func (s *Session) AddHeldBytes(byteCount int) { s.heldBytes.Add(int64(byteCount)) }
+
+// GetHeldBytes returns the sum of AddHeldBytes.
+func (s *Session) GetHeldBytes() int64 { return s.heldBytes.Load() }

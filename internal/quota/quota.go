@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/config"
@@ -115,6 +116,7 @@ type Session struct {
 	credential string
 	accounts   [scopeCount]*account
 	isClosed   bool
+	heldBytes  atomic.Int64
 }
 
 // OpenSession counts a session of credential, which the caller closes. With an empty

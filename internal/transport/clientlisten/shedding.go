@@ -55,7 +55,7 @@ func (l *Listener) listCandidates() (candidates []candidate) {
 	for _, session := range sessions {
 		heldBytes := (len(session.PendingHeaders)+len(session.PendingGroups))*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes +
 			int(session.LargeWriteCount.Load())*largeWriteBytes
-		candidates = append(candidates, candidate{session.Transport, int64(heldBytes), session.Quota.CountCredentialSessions(), session.startTime})
+		candidates = append(candidates, candidate{session.Transport, int64(heldBytes) + session.Quota.GetHeldBytes(), session.Quota.CountCredentialSessions(), session.startTime})
 	}
 	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.Context().Err() != nil })
 }
