@@ -108,6 +108,7 @@ func (s *Set) findSource(setting, location string) *source {
 func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange func()) {
 	context.AfterFunc(ctx, s.client.CloseIdleConnections)
 	for _, followed := range s.sources {
+		changeCount := followed.getChangeCount()
 		go func() {
 			status, loaded := followed.getState()
 			if slices.Contains(s.inherited, followed) || status.Digest == "" && status.Error == "" {
@@ -116,8 +117,9 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 				logPoll(logger, Status{}, status, loaded)
 			}
 			for s.waitForPoll(ctx, followed, status) {
-				previous := status
-				if status = s.pollSource(ctx, followed); status.Digest != previous.Digest {
+				previous, previousCount := status, changeCount
+				status = s.pollSource(ctx, followed)
+				if changeCount = followed.getChangeCount(); changeCount != previousCount {
 					onChange()
 				}
 				_, loaded = followed.getState()

@@ -66,6 +66,8 @@ type source struct {
 	mutex   sync.Mutex // Guards the fields below.
 	status  Status
 	content content
+	// changeCount counts the contents. A digest would not show that another poll has come between two equal ones.
+	changeCount int
 }
 
 func newSource(setting, location string, isDev bool) *source {
@@ -80,6 +82,12 @@ func (s *source) getState() (Status, content) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.status, s.content
+}
+
+func (s *source) getChangeCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.changeCount
 }
 
 // pollContent returns the status after the poll. One that ctx has cancelled changes nothing.
@@ -102,6 +110,9 @@ func (s *source) pollContent(ctx context.Context, client *http.Client) Status {
 	case err != nil:
 		s.status.Error = err.Error()
 	default:
+		if digest != previous.Digest {
+			s.changeCount++
+		}
 		s.status.Digest, s.status.SuccessTime, s.status.Error = digest, time.Now().UTC(), ""
 		s.content, s.content.entityTag = loaded, entityTag
 	}

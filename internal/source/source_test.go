@@ -2,8 +2,11 @@ package source
 
 import (
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -108,5 +111,29 @@ func TestReloadDoesNotWaitForAStalledSource(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, time.Second, time.Since(startTime))
 		<-sources.sources[0].pollTurn
+	})
+}
+
+func TestFollowerReportsThatASourceRevertsWhatAFailedReloadHasRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		settings := config.Settings{Source: filepath.Join(t.TempDir(), "source.toml"), SourceInterval: config.Duration(time.Second)}
+		var sources *Set
+		loadContent := func(content string) *Set {
+			require.NoError(t, os.WriteFile(settings.Source, []byte(content), 0o600))
+			loaded, err := LoadSet(t.Context(), settings, config.KeyMaterial{}, sources)
+			require.NoError(t, err)
+			return loaded
+		}
+		const blockingContent = "block = ['a']\nversion = 1"
+		sources = loadContent(blockingContent)
+		var changeCount atomic.Int64
+		sources.FollowSources(t.Context(), slog.New(slog.DiscardHandler), func() { changeCount.Add(1) })
+		synctest.Wait()
+		loadContent("version = 1")
+		require.Empty(t, sources.BuildState().Settings.BlockedNames)
+
+		require.NoError(t, os.WriteFile(settings.Source, []byte(blockingContent), 0o600))
+		time.Sleep(5 * time.Second)
+		assert.EqualValues(t, 1, changeCount.Load())
 	})
 }
