@@ -68,7 +68,8 @@ func (s *State) collectUpgrade() upgrade {
 		}
 	}
 	for name, earlier := range s.Finished.Records {
-		if earlier.Process.Version == targetVersion {
+		// A known command that has replaced no relay yet is taken to deploy what it did before.
+		if earlier.Process.Version == targetVersion || targetVersion == "" && isKnownCommand {
 			merged := *earlier
 			if later := s.Records[name]; later != nil {
 				merged = *later

@@ -30,6 +30,28 @@ func TestRollbackRevertsAnUpgradeThatLaterRunsHaveContinued(t *testing.T) {
 	}
 }
 
+func TestRollbackRevertsAnUpgradeWhoseContinuationHasStoppedAtItsCanary(t *testing.T) {
+	for _, skipPatterns := range [][]string{nil, {"e00.00"}} {
+		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+			upgrade := m.newRollout("new")
+			upgrade.Options.SkipPatterns = skipPatterns
+			require.NoError(t, upgrade.ReplaceRelays(t.Context()))
+			continuation := m.newRollout("new")
+			continuation.Options.Expected.Protocol = "v2"
+			setDefects := func(defect string) {
+				for _, relay := range m.relays {
+					relay.defect = defect
+				}
+			}
+			setDefects("command fails")
+			require.Error(t, continuation.ReplaceRelays(t.Context()))
+			setDefects("")
+			require.NoError(t, m.newRollout("old").ReplaceRelays(t.Context()))
+			require.Contains(t, m.output.String(), "20 relays: 20 with old v1")
+		})
+	}
+}
+
 func TestRollbackRevertsOnlyTheLatestOfTwoUpgrades(t *testing.T) {
 	for _, version := range []string{"next", "new"} { // The second command changes only the configuration.
 		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
