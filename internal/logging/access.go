@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -60,7 +61,8 @@ func OpenAccessFile(path string) (file *os.File, err error) {
 	case StandardOutput:
 		file = os.Stdout
 	default:
-		if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640); err != nil {
+		// Without O_NONBLOCK, a named pipe that has no reader would block this reload and all later ones.
+		if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o640); err != nil {
 			err = fmt.Errorf("access-log: %w", err)
 		}
 	}
