@@ -38,7 +38,7 @@ func (c Client) ListPeers(ctx context.Context) ([]Peer, error) {
 	return FetchJSON[[]Peer](ctx, c.Address, "/api/peers")
 }
 
-// ListRoutes implements Source.
+// ListRoutes returns the whole result of Source.ListRoutes.
 func (c Client) ListRoutes(ctx context.Context, prefix string, limit int) (RouteList, error) {
 	query := url.Values{"prefix": {prefix}, "limit": {strconv.Itoa(limit)}}
 	return FetchJSON[RouteList](ctx, c.Address, "/api/routes?"+query.Encode())

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -180,11 +181,33 @@ func (e sourceEndpoints) serveRouteList(writer http.ResponseWriter, request *htt
 	if query.Has("contains") {
 		listRoutes, text = e.source.SearchRoutes, query.Get("contains")
 	}
-	list, err := listRoutes(request.Context(), strings.TrimLeft(text, "/"), limit)
-	if list.Routes == nil {
-		list.Routes = []Route{}
+	scan, err := listRoutes(request.Context(), strings.TrimLeft(text, "/"), limit)
+	if err != nil {
+		return err
 	}
-	return writeJSON(writer, list, err)
+	if writeRouteList(writer, scan) != nil {
+		panic(http.ErrAbortHandler) // The client must not take a part for the whole.
+	}
+	return nil
+}
+
+// writeRouteList writes scan as a RouteList. Each route has a whole writeTimeout.
+func writeRouteList(writer http.ResponseWriter, scan RouteScan) error {
+	writer.Header().Set("Content-Type", "application/json")
+	controller, output, separator := http.NewResponseController(writer), bufio.NewWriterSize(writer, 64<<10), ""
+	extendDeadline := func() { _ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) }
+	fmt.Fprint(output, `{"routes":[`)
+	for route, err := range scan.Routes {
+		encoded, encodingErr := json.Marshal(route)
+		extendDeadline()
+		_, writeErr := fmt.Fprintf(output, "%s%s", separator, encoded)
+		if separator, err = ",", cmp.Or(err, encodingErr, writeErr); err != nil {
+			return err
+		}
+	}
+	extendDeadline()
+	fmt.Fprintf(output, "],\"match_count\":%d}\n", scan.MatchCount)
+	return output.Flush()
 }
 
 // writeJSON writes value, unless sourceError is set.

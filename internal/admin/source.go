@@ -6,6 +6,7 @@ package admin
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/activity"
@@ -23,13 +24,13 @@ type Source interface {
 	// ListPeers returns every configured, connected or lost peer, in any order.
 	ListPeers(ctx context.Context) ([]Peer, error)
 	// ListRoutes returns the first limit routes, in name order, whose name starts with prefix.
-	ListRoutes(ctx context.Context, prefix string, limit int) (RouteList, error)
+	ListRoutes(ctx context.Context, prefix string, limit int) (RouteScan, error)
 	ListSessions(ctx context.Context, query SessionQuery) (SessionList, error)
 	GetAudience(ctx context.Context, query activity.AudienceQuery) (activity.Audience, error)
 	// GetRoute explains one name. A name without a record has the state RouteUnknown.
 	GetRoute(ctx context.Context, name string) (RouteDetail, error)
 	// SearchRoutes is ListRoutes for the names that contain text, in any case.
-	SearchRoutes(ctx context.Context, text string, limit int) (RouteList, error)
+	SearchRoutes(ctx context.Context, text string, limit int) (RouteScan, error)
 	// CrawlMesh asks the admin servers that can be found from seed, with the credentials in ctx.
 	CrawlMesh(ctx context.Context, seed string) ([]MeshRelay, error)
 	GetHistograms() *Histograms
@@ -270,6 +271,13 @@ type RouteList struct {
 	Routes []Route `json:"routes"`
 	// MatchCount is the number of names with the prefix, including those beyond the limit.
 	MatchCount int `json:"match_count"`
+}
+
+// RouteScan is a RouteList whose routes are looked up during the iteration, since a whole one can exceed a relay's spare memory.
+type RouteScan struct {
+	// Routes ends after an error.
+	Routes     iter.Seq2[Route, error]
+	MatchCount int
 }
 
 // UnselectedClaim is a claim with the reason why the relay does not use it.

@@ -102,7 +102,8 @@ func TestListsSpanSeveralHoldsOfTheMutex(t *testing.T) {
 			list, err := r.ListRoutes(t.Context(), "live/", limit)
 			require.NoError(t, err)
 			var actual []string
-			for _, route := range list.Routes {
+			for route, err := range list.Routes {
+				require.NoError(t, err)
 				actual = append(actual, route.Name)
 			}
 			assert.Equal(t, names[:min(limit, len(names))], actual)

@@ -295,37 +295,39 @@ func (r *Relay) GetAdminPolicy() auth.AdminPolicy {
 }
 
 // ListRoutes implements admin.Source.
-func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin.RouteList, error) {
+func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin.RouteScan, error) {
 	return r.listRoutes(ctx, func(name string) bool { return strings.HasPrefix(name, prefix) }, limit)
 }
 
 // SearchRoutes implements admin.Source.
-func (r *Relay) SearchRoutes(ctx context.Context, text string, limit int) (admin.RouteList, error) {
+func (r *Relay) SearchRoutes(ctx context.Context, text string, limit int) (admin.RouteScan, error) {
 	text = strings.ToLower(text)
 	return r.listRoutes(ctx, func(name string) bool { return strings.Contains(strings.ToLower(name), text) }, limit)
 }
 
-func (r *Relay) listRoutes(ctx context.Context, isMatch func(name string) bool, limit int) (admin.RouteList, error) {
+func (r *Relay) listRoutes(ctx context.Context, isMatch func(name string) bool, limit int) (admin.RouteScan, error) {
 	allNames, matchCount, err := r.listNames(ctx, isMatch, limit)
-	if err != nil {
-		return admin.RouteList{}, err
-	}
-	list := admin.RouteList{MatchCount: matchCount}
-	pacer := queryPacer(time.Now())
-	for names := range slices.Chunk(allNames, routesPerQuery) {
-		pacer.pauseIfDue()
-		routes, err := queryCore(ctx, r, func(now time.Duration) (routes []admin.Route) {
-			for _, name := range names {
-				routes = append(routes, r.describeRouteLocked(name, now).Route)
+	return admin.RouteScan{MatchCount: matchCount, Routes: func(yield func(admin.Route, error) bool) {
+		pacer := queryPacer(time.Now())
+		for names := range slices.Chunk(allNames, routesPerQuery) {
+			pacer.pauseIfDue()
+			routes, err := queryCore(ctx, r, func(now time.Duration) (routes []admin.Route) {
+				for _, name := range names {
+					routes = append(routes, r.describeRouteLocked(name, now).Route)
+				}
+				return routes
+			})
+			if err != nil {
+				yield(admin.Route{}, err)
+				return
 			}
-			return routes
-		})
-		if err != nil {
-			return admin.RouteList{}, err
+			for _, route := range routes {
+				if !yield(route, nil) {
+					return
+				}
+			}
 		}
-		list.Routes = append(list.Routes, routes...)
-	}
-	return list, nil
+	}}, err
 }
 
 // GetRoute implements admin.Source.

@@ -4,6 +4,7 @@ package admintest
 import (
 	"context"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,12 +59,12 @@ func (s *Source) GetAudience(context.Context, activity.AudienceQuery) (activity.
 func (s *Source) ListPeers(context.Context) ([]admin.Peer, error) { return s.Peers, s.Err }
 
 // ListRoutes implements admin.Source.
-func (s *Source) ListRoutes(_ context.Context, prefix string, limit int) (admin.RouteList, error) {
+func (s *Source) ListRoutes(_ context.Context, prefix string, limit int) (admin.RouteScan, error) {
 	return s.listMatches(strings.HasPrefix, prefix, limit)
 }
 
 // SearchRoutes implements admin.Source.
-func (s *Source) SearchRoutes(_ context.Context, text string, limit int) (admin.RouteList, error) {
+func (s *Source) SearchRoutes(_ context.Context, text string, limit int) (admin.RouteScan, error) {
 	return s.listMatches(strings.Contains, text, limit)
 }
 
@@ -73,16 +74,15 @@ func (s *Source) CrawlMesh(context.Context, string) ([]admin.MeshRelay, error) {
 // GetHistograms implements admin.Source.
 func (*Source) GetHistograms() *admin.Histograms { return admin.NewHistograms() }
 
-func (s *Source) listMatches(isMatch func(name, text string) bool, text string, limit int) (admin.RouteList, error) {
-	var list admin.RouteList
-	for _, detail := range s.Routes {
-		if isMatch(detail.Name, text) {
-			if list.MatchCount++; list.MatchCount <= limit {
-				list.Routes = append(list.Routes, detail.Route)
+func (s *Source) listMatches(isMatch func(name, text string) bool, text string, limit int) (admin.RouteScan, error) {
+	matches := slices.DeleteFunc(slices.Clone(s.Routes), func(detail admin.RouteDetail) bool { return !isMatch(detail.Name, text) })
+	return admin.RouteScan{MatchCount: len(matches), Routes: func(yield func(admin.Route, error) bool) {
+		for _, detail := range matches[:min(limit, len(matches))] {
+			if !yield(detail.Route, nil) {
+				return
 			}
 		}
-	}
-	return list, s.Err
+	}}, s.Err
 }
 
 // ListSessions implements admin.Source.
