@@ -18,6 +18,9 @@ const (
 	// Within these times, every relay has an end or a start that one relay has had: promises 1 and 2.
 	endPropagation   = 5 * time.Second
 	startPropagation = 3 * time.Second
+
+	// maxReviewedNames per reviewInterval is twice the rate of a stream, and leaves the mutex to the streams for most of the time.
+	maxReviewedNames = 10_000
 )
 
 // directory merges streams. A name is live while a counted stream has it, until one of them reports its departure.
@@ -31,6 +34,8 @@ type directory struct {
 	entries       map[string]*entry
 	// pending has the names whose state can change without a further event.
 	pending map[string]struct{}
+	// unreviewedNames are the pending names that applyTimeouts has yet to visit in its present pass.
+	unreviewedNames []string
 	// gatedNames is in the order in which the gates were set.
 	gatedNames []gatedName
 }
@@ -150,13 +155,18 @@ func (d *directory) selectCountedStreams(now time.Time) (hasChanged bool) {
 	return hasChanged
 }
 
-func (d *directory) countStreams() (countedCount int) {
+// countStreams returns the number of streams that satisfy isSelected, and the time up to which each of them is complete.
+func (d *directory) countStreams(isSelected func(*stream) bool, now time.Time) (count int, completeUntil time.Time) {
+	completeUntil = now
 	for _, s := range d.streams {
-		if s.isCounted {
-			countedCount++
+		if !isSelected(s) {
+			continue
+		}
+		if count++; s.completeUntil.Before(completeUntil) {
+			completeUntil = s.completeUntil
 		}
 	}
-	return countedCount
+	return count, completeUntil
 }
 
 func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
@@ -217,7 +227,7 @@ func (d *directory) reconcileName(name string, now time.Time) {
 	if e.isLive() {
 		d.reviewPublication(name, e, now)
 	}
-	next, isGated := e.selectClaim(now)
+	next, isGated := e.selectClaim()
 	if !e.isLive() && next != nil {
 		d.outputStart(name, e, events.TypeStart, *next, now)
 	}
@@ -236,9 +246,9 @@ func (d *directory) reviewPublication(name string, e *entry, now time.Time) {
 	} else if e.absentSince.IsZero() {
 		e.absentSince = now
 	}
-	next, _ := e.selectClaim(now)
+	next, _ := e.selectClaim()
 	isReplaced := next != nil && (next.id > e.live.id || next.id == e.live.id && !isClaimed && !next.equals(e.live))
-	switch countedCount := d.countStreams(); {
+	switch countedCount, completeUntil := d.countStreams(func(s *stream) bool { return s.isCounted }, now); {
 	case isReplaced && (next.id == e.live.id || next.run.Continues(e.live.run)):
 		d.setGate(name, e, next.stream, next.cause, now)
 		moved := *next
@@ -251,8 +261,8 @@ func (d *directory) reviewPublication(name string, e *entry, now time.Time) {
 	case isReplaced:
 		d.outputEnd(name, e, claim{stream: next.stream, cause: CauseResync, time: next.time}, now)
 	case isClaimed || countedCount == 0:
-	// No relay has seen an end. A further stream can have the name, or its start can be on the way.
-	case now.Sub(e.absentSince) >= startPropagation || countedCount >= d.expectedCount && now.Sub(e.startedAt) >= startPropagation:
+	// No relay has seen an end. A further stream can have the name, or its start can be on the way, also in a stream's backlog.
+	case completeUntil.Sub(e.absentSince) >= startPropagation || countedCount >= d.expectedCount && completeUntil.Sub(e.startedAt) >= startPropagation:
 		absentSince := e.absentSince
 		d.outputEnd(name, e, claim{cause: CauseResync, time: now.UTC().Truncate(time.Millisecond)}, now)
 		e.gate.setAt = absentSince
@@ -288,9 +298,15 @@ func (d *directory) applyTimeouts(now time.Time) {
 	if !slices.ContainsFunc(d.streams, func(s *stream) bool { return s.isCounted && !s.isResuming }) {
 		return // The gates must outlast the history of a stream that resumes.
 	}
-	d.reconcileNames(slices.Sorted(maps.Keys(d.pending)), now)
-	for ; len(d.gatedNames) > 0 && now.Sub(d.gatedNames[0].setAt) >= endPropagation; d.gatedNames = d.gatedNames[1:] {
-		if name := d.gatedNames[0].name; d.entries[name] != nil && d.entries[name].gate.hasExpired(now) {
+	if len(d.unreviewedNames) == 0 {
+		d.unreviewedNames = slices.Sorted(maps.Keys(d.pending))
+	}
+	reviewedCount := min(len(d.unreviewedNames), maxReviewedNames)
+	d.reconcileNames(d.unreviewedNames[:reviewedCount], now)
+	d.unreviewedNames = d.unreviewedNames[reviewedCount:]
+	_, completeUntil := d.countStreams((*stream).isSynchronized, now) // One that lags may come to count.
+	for ; len(d.gatedNames) > 0 && completeUntil.Sub(d.gatedNames[0].setAt) >= endPropagation; d.gatedNames = d.gatedNames[1:] {
+		if name := d.gatedNames[0].name; d.entries[name] != nil && d.entries[name].gate.hasExpired(completeUntil) {
 			d.entries[name].gate = nil
 			d.reconcileName(name, now)
 		}

@@ -19,6 +19,7 @@ type script struct {
 	now     time.Time
 	named   map[string]*stream
 	paused  map[*stream]bool
+	lags    map[*stream]time.Duration
 	printed []string
 }
 
@@ -31,7 +32,7 @@ func (s *script) openStream(name string) {
 }
 
 func (s *script) sendEvent(target *stream, event events.Event) {
-	if event.Time = s.now; event.Cause != events.CauseSnapshot && event.Type != events.TypeSnapshotBegin {
+	if event.Time = s.now.Add(-s.lags[target]); event.Cause != events.CauseSnapshot && event.Type != events.TypeSnapshotBegin {
 		event.Position = "a-1"
 	}
 	s.handleEvent(target, event, s.now)
@@ -57,10 +58,10 @@ func (s *script) advanceTime(duration time.Duration) {
 	}
 }
 
-// runScript takes steps such as "start x 5 publish", "b: snapshot x 5 y 6", "b: pause" and "wait 3s". Publications from 100 on belong to one run.
+// runScript takes steps such as "start x 5 publish", "b: snapshot x 5 y 6", "b: pause", "b: lag 4s" and "wait 3s". Publications from 100 on belong to one run.
 // It returns the output after the first snapshot, with the waits. The differences of one snapshot are sorted by name.
 func runScript(steps ...string) []string {
-	s := &script{now: time.Unix(0, 0), named: map[string]*stream{}, paused: map[*stream]bool{}}
+	s := &script{now: time.Unix(0, 0), named: map[string]*stream{}, paused: map[*stream]bool{}, lags: map[*stream]time.Duration{}}
 	s.directory = newDirectory(func(event events.Event) {
 		s.printed = append(s.printed, fmt.Sprint(event.Type, " ", event.Name, " ", event.PublicationID, " ", event.Cause))
 	})
@@ -74,6 +75,8 @@ func runScript(steps ...string) []string {
 			duration, _ := time.ParseDuration(words[1])
 			s.printed = append(s.printed, step)
 			s.advanceTime(duration)
+		case "lag":
+			s.lags[s.named[name]], _ = time.ParseDuration(words[1])
 		case "pause":
 			s.paused[s.named[name]] = true
 		case "snapshot", "partial":
@@ -164,11 +167,33 @@ func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
 			[]string{"end x 1 takeover", "start x 2 takeover", "b: end x 1 departure", "wait 9s"}, []string{"end x 1 takeover", "start x 2 takeover", "wait 9s"},
 		},
 		"a relay lacks a move": {[]string{"move x 2 move", "wait 4s", "b: end x 1 timeout", "wait 9s"}, []string{"move x 2 move", "wait 4s", "wait 9s"}},
+		"the only relay with a move sends a new snapshot, and the other's backlog has that move": {
+			[]string{"b: lag 5s", "wait 1s", "move x 2 move", "partial", "wait 4s", "b: move x 2 move", "b: lag 0s", "wait 9s"},
+			[]string{"wait 1s", "move x 2 move", "wait 4s", "wait 9s"},
+		},
+		"the only relay with an end sends a new snapshot, and the other lags by more than the gate": {
+			[]string{"b: lag 8s", "wait 1s", "end x 1 departure", "wait 6s", "partial", "wait 1s", "b: end x 1 departure", "b: lag 0s", "wait 9s"},
+			[]string{"wait 1s", "end x 1 departure", "wait 6s", "wait 1s", "wait 9s"},
+		},
 		"a relay lacks a takeover and its end": {
 			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "wait 4s", "b: end x 1 timeout", "wait 9s"},
 			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "wait 4s", "wait 9s"},
 		},
 	} {
 		require.Equal(t, testCase.expected, runScript(append([]string{"snapshot x 1", "b: snapshot x 1"}, testCase.steps...)...), name)
+	}
+}
+
+func TestOneReviewVisitsABoundedNumberOfNames(t *testing.T) {
+	const nameCount = 3 * maxReviewedNames
+	snapshot, ends := []string{"snapshot"}, []string{"b: pause"}
+	for index := range nameCount {
+		snapshot, ends = append(snapshot, fmt.Sprint("x", index, " 1")), append(ends, fmt.Sprint("end x", index, " 1 timeout"))
+	}
+	steps := slices.Concat([]string{strings.Join(snapshot, " "), "b: " + strings.Join(snapshot, " ")}, ends, slices.Repeat([]string{"wait 50ms"}, 10))
+	printed := runScript(steps...)
+	require.Len(t, printed, nameCount+10)
+	for _, review := range strings.Split(strings.Join(printed, ""), "wait") {
+		require.LessOrEqual(t, strings.Count(review, "end"), maxReviewedNames)
 	}
 }

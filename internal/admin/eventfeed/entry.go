@@ -48,12 +48,15 @@ type gate struct {
 	departedIDs []uint64
 }
 
-func (g *gate) hasExpired(now time.Time) bool { return g == nil || now.Sub(g.setAt) >= endPropagation }
+// hasExpired takes the time up to which a stream is complete.
+func (g *gate) hasExpired(completeUntil time.Time) bool {
+	return g == nil || completeUntil.Sub(g.setAt) >= endPropagation
+}
 
 // admitsClaim reports whether c is evidence from after the change.
-func (g *gate) admitsClaim(c *claim, now time.Time) bool {
+func (g *gate) admitsClaim(c *claim) bool {
 	switch {
-	case g == nil || g.hasExpired(now) && !c.stream.isResuming:
+	case g == nil || g.hasExpired(c.stream.completeUntil) && !c.stream.isResuming:
 		return true
 	case c.stream == g.reporter && !c.receivedAt.Before(g.setAt):
 		return true
@@ -106,11 +109,11 @@ func (e *entry) recordDispute() {
 }
 
 // selectClaim returns the newest publication that may start, or nil, and whether the gate holds one back.
-func (e *entry) selectClaim(now time.Time) (selected *claim, isGated bool) {
+func (e *entry) selectClaim() (selected *claim, isGated bool) {
 	for index := range e.claims {
 		switch c := &e.claims[index]; {
 		case !c.stream.isCounted || c.equals(e.live):
-		case !e.gate.admitsClaim(c, now):
+		case !e.gate.admitsClaim(c):
 			isGated = true
 		case selected == nil || c.id > selected.id:
 			selected = c

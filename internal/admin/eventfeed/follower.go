@@ -1,15 +1,18 @@
 package eventfeed
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/events"
@@ -30,6 +33,8 @@ const (
 	// probeInterval lets the follower replace an isolated relay before the leases there expire.
 	probeInterval  = time.Second
 	reviewInterval = 50 * time.Millisecond
+	// readBufferBytes exceeds the longest line, whose name can have 6 KiB with its escapes.
+	readBufferBytes = 64 << 10
 )
 
 var errReplaced = errors.New("other relays are ready")
@@ -190,22 +195,45 @@ func (f *Follower) readStream(ctx context.Context, cancel context.CancelCauseFun
 		return err
 	}
 	defer body.Close()
-	for decoder := json.NewDecoder(body); ; silenceTimer.Reset(silenceTimeout) {
-		var event events.Event
-		err := decoder.Decode(&event)
-		if silenceTimer.Stop(); err != nil {
+	var batch []events.Event
+	for reader := bufio.NewReaderSize(body, readBufferBytes); ; silenceTimer.Reset(silenceTimeout) {
+		batch, err = readEvents(reader, batch[:0])
+		silenceTimer.Stop()
+		for index := range batch {
+			if event := &batch[index]; event.Origin == "" && event.OriginID != 0 {
+				event.Origin = f.Relays.findName(event.OriginID)
+			}
+		}
+		f.runLocked(func() {
+			for _, event := range batch {
+				f.handleEventLocked(s, event)
+			}
+		})
+		if err != nil {
 			return err
 		}
-		if event.Origin == "" && event.OriginID != 0 {
-			event.Origin = f.Relays.findName(event.OriginID)
-		}
-		f.handleEvent(s, event)
 	}
 }
 
-func (f *Follower) handleEvent(s *stream, event events.Event) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+// readEvents waits for one line, and appends its event and those of the further lines that have arrived. Streams that took the mutex for each event would mostly wait for it.
+func readEvents(reader *bufio.Reader, batch []events.Event) ([]events.Event, error) {
+	for {
+		var event events.Event
+		line, err := reader.ReadSlice('\n')
+		if err == nil {
+			err = json.Unmarshal(line, &event)
+		}
+		if err != nil {
+			return batch, err
+		}
+		buffered, _ := reader.Peek(reader.Buffered())
+		if batch = append(batch, event); bytes.IndexByte(buffered, '\n') < 0 {
+			return batch, nil
+		}
+	}
+}
+
+func (f *Follower) handleEventLocked(s *stream, event events.Event) {
 	if !s.hasEvent {
 		f.hasEvent, f.failedAddresses = true, slices.DeleteFunc(f.failedAddresses, func(address string) bool { return address == s.address })
 		f.Logger.Info("following events", "relay", event.Relay, "address", admin.RedactAddress(s.address), "state", event.State)
