@@ -88,7 +88,8 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 func (v *view) mayBeReturningStandbyLocked(name string, next entry) bool {
 	current, isShown := v.entries[name]
 	hasRuns := isShown && current.run != 0 && next.run != 0 && next.source.leases != nil
-	if !hasRuns || !next.run.IsUnranked() || current.isSameBroadcast(next) || current.source.session.Context().Err() == nil {
+	mayBeStandby := next.run.IsUnranked() || next.publicationID < current.publicationID // The relay may have restored its rank.
+	if !hasRuns || !mayBeStandby || current.isSameBroadcast(next) || current.source.session.Context().Err() == nil {
 		return false
 	}
 	// A new publisher is unranked too, so only a relay that has returned counts: the winner's origin, or the client's own.

@@ -199,3 +199,45 @@ func TestWatchReplacesAPublicationOnlyOnEvidenceFromAfterItsEnd(t *testing.T) {
 		})
 	}
 }
+
+// encodeRunActive returns the start of "live" on a stream that states runs.
+func encodeRunActive(publicationID, run uint64) []byte {
+	return v1.AppendAnnounce(nil, true, []byte("live"), []uint64{publicationID, relayID, run})
+}
+
+// The runs of two publishers, as the mark of a first start and of a continuation.
+const (
+	unrankedRun, continuedRun           = 4, 5
+	otherUnrankedRun, otherContinuedRun = 8, 9
+)
+
+// The publisher has moved and then left. The next relay lacks that end, and falls back to the publication from before the move.
+func TestWatchStartsNoEarlierPublicationAfterAnEndThatOnlyThePreviousRelayHad(t *testing.T) {
+	runWithProtocol(t, transport.ProtocolClient, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		previousStream, previous := relay.acceptLeasedStream(time.Time{}), *relay
+		relay.send(previousStream, encodeRunActive(firstID, unrankedRun))
+		relay.start()
+		previous.sendGoaway()
+		stream := relay.acceptLeasedStream(time.Now())
+		relay.send(stream, encodeRunActive(firstID, unrankedRun))
+		relay.send(previousStream, encodeEnded("live", secondID))
+		relay.send(stream, encodeRunActive(secondID, continuedRun), encodeRunActive(firstID, unrankedRun))
+		advanceTime(time.Minute)
+		assert.Equal(t, []Event{{"live", true, firstID}, {"live", false, firstID}}, events.takeItems())
+	})
+}
+
+func TestWatchWaitsForTheWinnerAfterARestartedRelayHasRestoredTheRankOfAStandby(t *testing.T) {
+	runWithProtocol(t, transport.ProtocolClient, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		relay.send(relay.acceptLeasedStream(time.Time{}), encodeRunActive(secondID, unrankedRun))
+		relay.restartAfter(0)
+		stream := relay.acceptLeasedStream(time.Time{})
+		relay.send(stream, encodeRunActive(secondID+1, otherUnrankedRun), encodeRunActive(firstID, otherContinuedRun))
+		advanceTime(time.Second)
+		relay.send(stream, encodeEnded("live"), encodeRunActive(secondID, unrankedRun))
+		advanceTime(time.Minute)
+		assert.Equal(t, []Event{{"live", true, secondID}}, events.takeItems())
+	})
+}

@@ -241,8 +241,12 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 				v.showEntryLocked(name, next)
 			}
 		case !message.Active || v.client.tombstones.hasKey(key):
+			reporter := source.reporter
+			if message.Active { // This relay lacks the end, so its next start of the name has passed no gate.
+				reporter = nil
+			}
 			if isSame || current.source == source { // The previous stream may have announced another publication.
-				v.removeEntryLocked(name, source.reporter)
+				v.removeEntryLocked(name, reporter)
 			}
 		case isSame || !v.holdStartLocked(name, next):
 			v.startEntryLocked(name, next)
