@@ -39,6 +39,8 @@ const (
 	resolutionTimeout = 15 * time.Second
 	// maxRestartTime is how long a client waits for the relay that has accepted its credentials, if another refuses them.
 	maxRestartTime = time.Minute
+	// connectionWindowBytes holds the unread input of 30 Watch calls whose handlers block, and leaves 16 MiB to the other streams.
+	connectionWindowBytes = 256 << 20
 	// maxBoundNames keeps a publisher of a large table from sending two further messages per start.
 	maxBoundNames = 1024
 	// sessionOverlap is how long a session outlives its replacement: the time in which a
@@ -142,7 +144,9 @@ func (o Options) getDialOptions() clientquic.DialOptions {
 }
 
 func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
-	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: transportIdleTimeout, OffersExtensions: true}
+	return clientquic.DialOptions{
+		TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: transportIdleTimeout, ConnectionWindowBytes: connectionWindowBytes, OffersExtensions: true,
+	}
 }
 
 func startClient(ctx context.Context, dialers []dialer, redirect redirector, logger *slog.Logger) (*Client, error) {

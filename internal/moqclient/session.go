@@ -175,6 +175,7 @@ func (s *Session) serveStream(stream transport.Stream) {
 				break
 			}
 			s.firstRefusal.CompareAndSwap(nil, &refusal)
+			s.publisher.recordRefusal(refusal.Broadcast)
 			s.onRefusal(refusal)
 		}
 	}

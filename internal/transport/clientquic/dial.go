@@ -73,6 +73,8 @@ type DialOptions struct {
 	HandshakeTimeout time.Duration
 	// PortProbeDelay, if set, is the time without an answer after which other source ports are tried. It does not apply to Socket.
 	PortProbeDelay time.Duration
+	// ConnectionWindowBytes, if set, replaces the default of 16 MiB for the unread data of all streams. Each stream can have 8 MiB.
+	ConnectionWindowBytes uint64
 	// OffersExtensions offers transport.ProtocolClient before transport.ProtocolV1.
 	OffersExtensions bool
 	// Protocol, if set, is the only one to offer.
@@ -162,12 +164,13 @@ func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort
 		tlsConfig.NextProtos = []string{http3.NextProtoH3}
 	}
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, target.Hostname())
+	windowBytes := cmp.Or(options.ConnectionWindowBytes, dialConnectionWindowBytes)
 	config := &quic.Config{
 		MaxIdleTimeout:                   cmp.Or(options.IdleTimeout, defaultIdleTimeout),
 		InitialStreamReceiveWindow:       dialStreamWindowBytes,
 		MaxStreamReceiveWindow:           dialStreamWindowBytes,
-		InitialConnectionReceiveWindow:   dialConnectionWindowBytes,
-		MaxConnectionReceiveWindow:       dialConnectionWindowBytes,
+		InitialConnectionReceiveWindow:   windowBytes,
+		MaxConnectionReceiveWindow:       windowBytes,
 		MaxIncomingStreams:               dialStreamLimit,
 		MaxIncomingUniStreams:            dialStreamLimit,
 		EnableDatagrams:                  true,

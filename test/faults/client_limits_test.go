@@ -1,0 +1,53 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+)
+
+func TestRefusedNamesDisplaceNoAcceptedOneInAMove(t *testing.T) {
+	for name, testCase := range map[string]struct{ refusedCount, replacedCount int }{
+		"more refusals than the relay reports":    {400, 0},
+		"accepted names that follow refused ones": {10, 5},
+	} {
+		runVirtualSubtest(t, name, func(t *testing.T) {
+			fallback := startRelay(t, "fallback", "--max-session-broadcasts", "100")
+			draining := startRelay(t, "draining", "--max-session-broadcasts", "100", "--peer", fallback.peerAddress)
+			recorder, names := recordWatch(t, dialClient(t, fallback.clientAddress), ""), generateNames("live", 100+testCase.refusedCount)
+			publisher := dialClient(t, draining.clientAddress, fallback.clientAddress)
+			require.NoError(t, publisher.Publish(nil, names...))
+			recorder.waitForCounts(t, eventCounts{100, 0}, setupTimeout)
+			publisher.Unpublish(names[:testCase.replacedCount]...)
+			require.NoError(t, publisher.Publish(nil, generateNames("later", testCase.replacedCount)...))
+			expected := eventCounts{100 + testCase.replacedCount, testCase.replacedCount}
+			recorder.waitForCounts(t, expected, setupTimeout)
+
+			draining.stopProcess(t, syscall.SIGTERM)
+			time.Sleep(2 * maxEndDelay)
+			require.Equal(t, expected, recorder.getCounts())
+		})
+	}
+}
+
+func TestBlockedWatchHandlersDelayNoOtherWatch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := startRelay(t, "a")
+		publisher, watcher := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress)
+		require.NoError(t, publisher.Publish(nil, append(generateNames("large/"+strings.Repeat("x", 1000), 6000), "live")...))
+		recorder := recordWatch(t, watcher, "live")
+		recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+		for range 3 {
+			go func() { _ = watcher.Watch(t.Context(), "large", func([]client.Event) { <-t.Context().Done() }) }()
+		}
+		time.Sleep(2 * maxEndDelay)
+		require.Equal(t, eventCounts{1, 0}, recorder.getCounts())
+	})
+}
