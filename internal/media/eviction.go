@@ -10,6 +10,9 @@ func (r *replica) evictEntry(position Position) {
 	if r.writer != nil {
 		r.writer.handleEviction(record)
 	}
+	if onEviction := r.node.config.OnEviction; onEviction != nil && record.Object != nil {
+		onEviction(record.Object.Payload)
+	}
 }
 
 // evictExpiredGroups removes the groups whose retention has passed. The newest group stays, and so do
@@ -89,38 +92,60 @@ func (r *replica) limitFragments() {
 	}
 }
 
-// enforceMemoryLimit trims the largest logs of the largest tenant. It frees a sixteenth more than necessary, because it visits every log.
+// tenantCache is the logs of one tenant that are not pinned.
+type tenantCache struct {
+	replicas  []*replica
+	byteCount int
+}
+
+// enforceMemoryLimit trims the largest tenants to one size. It frees a sixteenth more than necessary, because it visits every log.
+// The records that trimCache spares exceed the limit until they are due. No other tenant makes room for them.
 func (n *Node) enforceMemoryLimit() {
-	if n.config.MaxBytes == 0 || n.statistics.CachedBytes <= n.config.MaxBytes {
+	if n.now >= n.sparedUntil {
+		n.sparedBytes = 0
+	}
+	if n.config.MaxBytes == 0 || n.statistics.CachedBytes-n.sparedBytes <= n.config.MaxBytes {
 		return
 	}
-	type tenant struct {
-		replicas            []*replica
-		byteCount, logLimit int
+	targetBytes, tenants := n.config.MaxBytes-n.config.MaxBytes/16, n.listTenantCaches()
+	freeBytes := max(targetBytes-n.pinnedBytes, 0)
+	for index, tenant := range tenants {
+		shareBytes := min(freeBytes/(len(tenants)-index), tenant.byteCount)
+		tenant.trimLogs(shareBytes)
+		freeBytes -= shareBytes
 	}
-	var tenants []*tenant
-	tenantsByName := map[string]*tenant{}
+	n.sparedBytes, n.sparedUntil = max(n.statistics.CachedBytes-targetBytes, 0), n.now+congestionDelay
+}
+
+// listTenantCaches returns the smallest first.
+func (n *Node) listTenantCaches() (tenants []*tenantCache) {
+	tenantsByName := map[string]*tenantCache{}
 	for _, t := range n.schedule {
 		for _, r := range t.replicas {
+			if r.pinnedBytes > 0 {
+				continue
+			}
 			owner := tenantsByName[r.tenant]
 			if owner == nil {
-				owner = &tenant{}
+				owner = &tenantCache{}
 				tenants, tenantsByName[r.tenant] = append(tenants, owner), owner
 			}
-			owner.replicas = append(owner.replicas, r)
-			owner.byteCount, owner.logLimit = owner.byteCount+r.byteCount, max(owner.logLimit, r.byteCount)
+			owner.replicas, owner.byteCount = append(owner.replicas, r), owner.byteCount+r.byteCount
 		}
 	}
-	targetBytes := n.config.MaxBytes - n.config.MaxBytes/16
-	for len(tenants) > 0 && n.statistics.CachedBytes > targetBytes {
-		largest := slices.MaxFunc(tenants, func(a, b *tenant) int { return a.byteCount - b.byteCount })
-		largest.byteCount, largest.logLimit = 0, largest.logLimit*3/4
-		for _, r := range largest.replicas {
-			r.trimCache(max(largest.logLimit, r.byteCount-(n.statistics.CachedBytes-targetBytes)))
-			largest.byteCount += r.byteCount
-		}
-		if largest.logLimit < recordOverheadBytes {
-			tenants = removeElement(tenants, largest)
+	slices.SortStableFunc(tenants, func(a, b *tenantCache) int { return a.byteCount - b.byteCount })
+	return tenants
+}
+
+// trimLogs trims the largest logs until maxBytes are left.
+func (c *tenantCache) trimLogs(maxBytes int) {
+	logLimit := slices.MaxFunc(c.replicas, func(a, b *replica) int { return a.byteCount - b.byteCount }).byteCount
+	for c.byteCount > maxBytes && logLimit >= recordOverheadBytes {
+		logLimit = logLimit * 3 / 4
+		for _, r := range c.replicas {
+			previousBytes := r.byteCount
+			r.trimCache(max(logLimit, previousBytes-(c.byteCount-maxBytes)))
+			c.byteCount -= previousBytes - r.byteCount
 		}
 	}
 }

@@ -59,21 +59,27 @@ func TestViewerThatJoinsATrimmedGroupIsToldOfTheLoss(t *testing.T) {
 	require.Equal(t, makeReception(2, ResultMissing), later.getReception())
 }
 
-func TestMemoryLimitEvictsFromTheLargestTenant(t *testing.T) {
-	m := &testMesh{TB: t}
-	n := m.addNode(Config{RelayID: 1, GetTenant: func(broadcast string) string { return broadcast[:1] }})
-	writeLog := func(broadcast string, objectCount int) *Writer {
-		source := n.AddSource(SourceConfig{Broadcast: broadcast})
-		source.AddPublication(Publication{ID: 1}, nil)
-		w := source.StartLog("video", WriterConfig{Header: LogHeader{ID: 1}})
-		for range objectCount {
-			require.NoError(t, w.AppendObject(&Object{Payload: make([]byte, 1000-recordOverheadBytes)}))
-		}
-		return w
+// addTenantNode returns a relay whose tenants are the first letters of names.
+func addTenantNode(t *testing.T) *testNode {
+	return (&testMesh{TB: t}).addNode(Config{RelayID: 1, GetTenant: func(broadcast string) string { return broadcast[:1] }})
+}
+
+// writeLog writes objects that take 1,000 bytes each.
+func (n *testNode) writeLog(t *testing.T, broadcast string, objectCount int) *Writer {
+	source := n.AddSource(SourceConfig{Broadcast: broadcast})
+	source.AddPublication(Publication{ID: 1}, nil)
+	w := source.StartLog("video", WriterConfig{Header: LogHeader{ID: 1}})
+	for range objectCount {
+		require.NoError(t, w.AppendObject(&Object{Payload: make([]byte, 1000-recordOverheadBytes)}))
 	}
-	established := writeLog("a/only", 30)
+	return w
+}
+
+func TestMemoryLimitEvictsFromTheLargestTenant(t *testing.T) {
+	n := addTenantNode(t)
+	established := n.writeLog(t, "a/only", 30)
 	for _, broadcast := range []string{"b/1", "b/2", "b/3", "b/4", "b/5"} {
-		writeLog(broadcast, 20)
+		n.writeLog(t, broadcast, 20)
 	}
 	n.SetMaxBytes(80_000)
 	require.Equal(t, 75_000, n.GetStatistics().CachedBytes)
@@ -120,4 +126,17 @@ func TestTrimmedCacheReleasesTheArraysOfItsEvictedEntries(t *testing.T) {
 	trimmedArrivals, trimmedEntries := getArrayEnds()
 	require.NotSame(t, fullArrivals, trimmedArrivals)
 	require.NotSame(t, fullEntries, trimmedEntries)
+}
+
+func TestRecordsThatAReaderAwaitsEvictNoOtherTenants(t *testing.T) {
+	n := addTenantNode(t)
+	established := n.writeLog(t, "a/only", 30)
+	large := n.writeLog(t, "b/large", 200)
+	n.AddSession(SessionConfig{}).addSubscription(1, large.replica).addRanges(allPositions)
+	n.SetMaxBytes(80_000)
+	require.Equal(t, 200_000, large.replica.byteCount)
+	require.Equal(t, 30_000, established.replica.byteCount)
+	n.Advance(congestionDelay)
+	n.SetMaxBytes(80_000)
+	require.Equal(t, 45_000, large.replica.byteCount)
 }

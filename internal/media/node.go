@@ -49,6 +49,8 @@ type Config struct {
 	GetTenant func(broadcast string) string
 	// OnLoss, if not nil, is called when this node is the first to find that requested ranges cannot be delivered.
 	OnLoss func(track Track, log LogID, ranges RangeSet)
+	// OnEviction, if not nil, is called with the payload of each object that leaves the cache of a log in use.
+	OnEviction func(payload []byte)
 }
 
 // Statistics are a Node's gauges and counters.
@@ -57,6 +59,7 @@ type Statistics struct {
 	SubscriptionCount                int // Of sessions and viewers.
 	UpstreamCount                    int // The node's own subscriptions.
 	CachedBytes                      int
+	StateBytes                       int // Of the ranges and the properties of logs, as of their last reviews.
 	// SharedLogCount and SharedBytes are the parts of LogCount and CachedBytes from sessions with SessionConfig.SharesPayloads.
 	SharedLogCount, SharedBytes int
 	EvictedBytes                uint64 // Because of a memory limit.
@@ -72,13 +75,17 @@ type Node struct {
 	isDraining bool
 	// pinnedBytes are those of the acknowledged logs that are still being read. Their publishers may have exited.
 	pinnedBytes int
+	// sparedBytes are what enforceMemoryLimit could not evict. They do not count against Config.MaxBytes before sparedUntil.
+	sparedBytes int
+	sparedUntil timing.Time
 
 	tracks          map[Track]*track
 	broadcastTracks map[string][]*track
 	schedule        trackHeap
 
-	queries     map[QueryID]*query
-	lastQueryID QueryID
+	queries      map[QueryID]*query
+	queriesByKey map[Query][]*query // By Query.getKey, oldest first.
+	lastQueryID  QueryID
 
 	sources       map[string][]*Source
 	closedSources []*Source // In the order of their expiry.
@@ -95,6 +102,7 @@ func NewNode(config Config, now timing.Time) *Node {
 		tracks:          map[Track]*track{},
 		broadcastTracks: map[string][]*track{},
 		queries:         map[QueryID]*query{},
+		queriesByKey:    map[Query][]*query{},
 		sources:         map[string][]*Source{},
 	}
 }
@@ -148,6 +156,20 @@ func (n *Node) HandleAllRoutesChange() {
 // HasTrack reports whether the node has any state for track.
 func (n *Node) HasTrack(track Track) bool { return n.tracks[track] != nil }
 
+// CountLogs returns the number of logs of track for which the node has state.
+func (n *Node) CountLogs(track Track) int {
+	if t := n.tracks[track]; t != nil {
+		return len(t.replicas)
+	}
+	return 0
+}
+
+// InspectLog reports whether the node has state for log, and whether that includes its description.
+func (n *Node) InspectLog(track Track, log LogID) (hasState, isDescribed bool) {
+	r := n.findReplica(track, log)
+	return r != nil, r != nil && r.publications != nil
+}
+
 // HasOnlyCopy reports whether the node is the origin of a log that ended within Retention, or that is still being read.
 func (n *Node) HasOnlyCopy() bool {
 	return slices.ContainsFunc(n.schedule, func(t *track) bool { return slices.ContainsFunc(t.replicas, (*replica).isOnlyCopy) })
@@ -196,7 +218,7 @@ func (n *Node) removeTrack(t *track) {
 }
 
 // removeFromIndex removes element from index[key], and reports whether the key has other elements.
-func removeFromIndex[E comparable](index map[string][]E, key string, element E) bool {
+func removeFromIndex[K, E comparable](index map[K][]E, key K, element E) bool {
 	if index[key] = removeElement(index[key], element); len(index[key]) == 0 {
 		delete(index, key)
 		return false

@@ -2,6 +2,9 @@ package media
 
 import "slices"
 
+// RangeBytes is the memory of one range of a RangeSet.
+const RangeBytes = 32
+
 // RangeSet is a set of positions, as ascending ranges that are neither empty nor adjacent. Nil is the empty set.
 // Add and Remove modify the set in place. The methods that return a set allocate it.
 type RangeSet []Range

@@ -33,6 +33,7 @@ type replica struct {
 	trimmedEnd    Position    // Follows all positions that a limit has evicted.
 	trimTime      timing.Time // When a limit last did so.
 	pinnedBytes   int         // Its part of Node.pinnedBytes. While it is not 0, nothing is evicted.
+	stateBytes    int         // Its part of Statistics.StateBytes.
 	// reportTime is when the progress of its readers was last reported upstream.
 	reportTime timing.Time
 
@@ -245,7 +246,25 @@ func (r *replica) reportLoss(ranges RangeSet) {
 	}
 }
 
+// computeStateBytes returns the memory whose size the publisher or the readers choose, apart from the records.
+func (r *replica) computeStateBytes() int {
+	rangeCount := len(r.evicted)
+	for _, d := range r.readers {
+		rangeCount += len(d.pending) + len(d.assumed)
+	}
+	if r.offer != nil {
+		rangeCount += len(r.offer.ranges) + len(r.offer.lacked)
+	}
+	return rangeCount*RangeBytes + len(r.header.Properties.Extensions)
+}
+
+func (r *replica) setStateBytes(byteCount int) {
+	r.node.statistics.StateBytes += byteCount - r.stateBytes
+	r.stateBytes = byteCount
+}
+
 func (r *replica) reviewState() {
+	r.setStateBytes(r.computeStateBytes())
 	for _, d := range r.readers {
 		d.skipLateGroups()
 		d.skipEvictedGroups()
@@ -274,6 +293,7 @@ func (r *replica) releaseIfExpired() bool {
 		return false
 	}
 	r.setShared(false)
+	r.setStateBytes(0)
 	r.setPinnedBytes(0)
 	r.addCachedBytes(-r.byteCount)
 	r.node.statistics.LogCount--

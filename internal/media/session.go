@@ -3,6 +3,8 @@ package media
 import (
 	"maps"
 	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // SessionConfig configures a Session.
@@ -82,7 +84,8 @@ func (s *Session) HandleMessage(message Message) error {
 		s.HandleProgress(message.Subscription)
 	case Reset:
 		if u := s.upstreams[message.Subscription]; u != nil {
-			u.handleReset(message.Code)
+			isEstablished := u.replica.entryCount+len(u.replica.evicted) > 0
+			u.handleReset(message.Code, isEstablished && message.Code != uint64(transport.CodeUnauthorized)) // Another attempt would meet the same block.
 		}
 	case Offer:
 		s.handleOffer(message)
@@ -145,6 +148,24 @@ func (s *Session) HandleRecord(id SubscriptionID, record Record) error {
 func (s *Session) HandleProgress(id SubscriptionID) {
 	if u := s.upstreams[id]; u != nil {
 		u.handleProgress()
+	}
+}
+
+// GetUpstreamBroadcast returns the broadcast of one of this side's subscriptions, or "" unless that is open.
+func (s *Session) GetUpstreamBroadcast(id SubscriptionID) string {
+	if u := s.upstreams[id]; u != nil {
+		return u.replica.track.key.Broadcast
+	}
+	return ""
+}
+
+// ShedUpstream says that records of one of this side's subscriptions are discarded for lack of memory. A relay requests them again.
+func (s *Session) ShedUpstream(id SubscriptionID) {
+	if u := s.upstreams[id]; u != nil {
+		u.sendCancel(s.node.makeInterruption())
+		u.handleReset(uint64(transport.CodeOverloaded), true)
+	} else if reserved := s.reservations[id]; reserved != nil {
+		reserved.hasDiscarded = true
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // supply is how a replica gets the records that its readers lack.
@@ -142,10 +141,14 @@ func (u *upstream) sendRequest(added RangeSet) {
 // cancelSubscription ends the subscription. u may be nil.
 func (u *upstream) cancelSubscription(cause departure) {
 	if u != nil {
-		linger := max(cause.lingerEnd-u.replica.node.now, 0)
-		u.session.sendMessage(Cancel{Subscription: u.id, Linger: linger, IsInterrupted: cause.isInterrupted && linger > 0, IsDisplaced: cause.isDisplaced, Head: cause.head})
+		u.sendCancel(cause)
 		u.removeSubscription()
 	}
+}
+
+func (u *upstream) sendCancel(cause departure) {
+	linger := max(cause.lingerEnd-u.replica.node.now, 0)
+	u.session.sendMessage(Cancel{Subscription: u.id, Linger: linger, IsInterrupted: cause.isInterrupted && linger > 0, IsDisplaced: cause.isDisplaced, Head: cause.head})
 }
 
 func (u *upstream) removeSubscription() {
@@ -203,14 +206,13 @@ func (u *upstream) handleUnavailable(message Unavailable) {
 	}
 }
 
-// handleReset passes the error to the readers. A relay first retries an established log, because the cause may be one full relay.
-func (u *upstream) handleReset(code uint64) {
+// handleReset passes the error to the readers. With mayRetry a relay first retries, because the cause may be one full relay.
+func (u *upstream) handleReset(code uint64, mayRetry bool) {
 	r, isCurrent := u.replica, u == u.replica.upstream
 	if u.removeSubscription(); !isCurrent {
 		return
 	}
-	isBlocked := code == uint64(transport.CodeUnauthorized) // Another attempt would meet the same block.
-	if r.resetCount++; r.node.isRelay() && !isBlocked && r.entryCount > 0 && r.resetCount <= int(SettleTimeout/RetryInterval) {
+	if r.resetCount++; r.node.isRelay() && mayRetry && r.resetCount <= int(SettleTimeout/RetryInterval) {
 		r.upstream, r.previous, r.retryTime = r.previous, nil, r.node.now+RetryInterval
 		r.track.requestReview()
 		return

@@ -8,7 +8,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// readersPerPause is the number of readers for which reviews are 1 ms apart. A review visits
+// readersPerPause is the number of readers or queries for which reviews are 1 ms apart. A review visits
 // all of them, so this bounds the share of CPU time that viewers take by joining and leaving.
 const readersPerPause = 256
 
@@ -31,7 +31,7 @@ type track struct {
 func (t *track) reviewState() {
 	hadInput := t.hasInput
 	t.hasInput = false
-	t.deadline, t.pauseEnd = t.node.now+RetryInterval, t.node.now
+	t.deadline, t.pauseEnd = t.node.now+RetryInterval, t.node.now+time.Duration(len(t.queries)/readersPerPause)*time.Millisecond
 	for _, r := range t.replicas {
 		t.pauseEnd += time.Duration(len(r.readers)/readersPerPause) * time.Millisecond
 	}

@@ -206,13 +206,6 @@ func (l *Ledger) removeIfUnusedLocked(credential string) {
 	}
 }
 
-// CountCredentialSessions returns the number of sessions that share this one's credential, itself included.
-func (s *Session) CountCredentialSessions() int {
-	s.ledger.mutex.Lock()
-	defer s.ledger.mutex.Unlock()
-	return int(s.accounts[scopeCredential].amounts[resourceSessions])
-}
-
 // GetAmount returns how much of resource the session holds.
 func (s *Session) GetAmount(resource Resource) int {
 	s.ledger.mutex.Lock()

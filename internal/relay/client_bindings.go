@@ -13,6 +13,8 @@ const (
 	// maxBindingRequests may wait for their announcements. The session's further media messages wait behind them.
 	maxBindingRequests  = 256
 	bindingPollInterval = 20 * time.Millisecond
+	// maxOfferedLogs is the number of a track's logs from which offers add none. A publisher repeats the offer of an ended log.
+	maxOfferedLogs = 1024
 )
 
 func (c *client) mayPublish(name string) bool {
@@ -36,9 +38,11 @@ func (g *clientGate) handleOffer(offer media.Offer) bool {
 		offer.Log.Publications[index] = h.router.resolvePublication(offer.Track.Broadcast, stated)
 		isLocal = isLocal || offer.Log.Publications[index].Origin == h.relay.id
 	}
-	switch {
+	switch hasState, _ := h.node.InspectLog(offer.Track, offer.Log.ID); {
 	case !isLocal:
-	case !h.node.HasTrack(offer.Track) && !h.hasMemory():
+	case !hasState && h.node.CountLogs(offer.Track) >= maxOfferedLogs:
+		h.recordRefusal(refusalDuplicateLimit, offer.Track)
+	case (!hasState || len(offer.Ranges)*media.RangeBytes > retainedTrackBytes) && !h.hasMemory(classResumedByClient):
 		h.recordRefusal(refusalMemory, offer.Track)
 	default:
 		if g.protocol.ApplyMessage(offer); offer.Log.HasEnded {

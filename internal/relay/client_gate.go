@@ -79,10 +79,13 @@ func (g *clientGate) takeToken() bool {
 
 // authorizeRequest applies the grant and the quota to a new query or request. If it reports
 // neither result, it has rejected message. After isAuthorized the caller must call addRequest.
-func (g *clientGate) authorizeRequest(message media.Message, track media.Track) (isAuthorized, mustWait bool) {
+func (g *clientGate) authorizeRequest(message media.Message, track media.Track, log media.LogID) (isAuthorized, mustWait bool) {
 	c := g.client
 	relativeName, _ := v1.CutPrefix(track.Broadcast, c.grant.Root)
 	code, isAuthorized := c.authorizeSubscription(relativeName, track.Name)
+	if isAuthorized && !g.hub.unknownLogs.admitLog(c, track, log) {
+		code, isAuthorized = g.hub.recordRefusal(refusalDuplicateLimit, track), false
+	}
 	if isAuthorized && g.needsSubscription(track) {
 		refusal := c.quota.Acquire(quota.Subscriptions, 1)
 		if refusal != nil && refusal.SharedResource != nil && !g.hasCheckedPredecessors {
@@ -105,7 +108,7 @@ func (g *clientGate) authorizeRequest(message media.Message, track media.Track) 
 func (g *clientGate) handleRequest(request media.Request) bool {
 	// The node refuses a request that changes the track of an open subscription.
 	if _, isOpen := g.subscribedTracks[request.Subscription]; !isOpen {
-		if isAuthorized, mustWait := g.authorizeRequest(request, request.Track); !isAuthorized {
+		if isAuthorized, mustWait := g.authorizeRequest(request, request.Track, request.Log); !isAuthorized {
 			return !mustWait
 		}
 	}
@@ -119,6 +122,7 @@ func (g *clientGate) handleQuery(query media.Query) bool {
 		isDue := now+queryTimeout-pending.expiryTime >= media.RetryInterval/2
 		if isDue {
 			pending.expiryTime = now + queryTimeout
+			g.hub.unknownLogs.admitLog(g.client, pending.Track, pending.Log) // It stays counted.
 		}
 		if isDue && !pending.isPaced {
 			g.applyQuery(pending.Query)
@@ -128,7 +132,7 @@ func (g *clientGate) handleQuery(query media.Query) bool {
 	if !g.takeToken() {
 		return false
 	}
-	if isAuthorized, mustWait := g.authorizeRequest(query, query.Track); !isAuthorized || !g.addRequest(query, query.Track) {
+	if isAuthorized, mustWait := g.authorizeRequest(query, query.Track, query.Log); !isAuthorized || !g.addRequest(query, query.Track) {
 		return !mustWait
 	}
 	pending = &clientQuery{Query: query, expiryTime: now + queryTimeout}

@@ -18,14 +18,15 @@ const usageInterval = 10 * time.Millisecond
 // mediaHub forwards frames: a media.Node, the loop that drives it, and its part of the relay's limits. Its fields and methods
 // belong to the loop, unless a comment says otherwise. The loop takes Relay.mutex, so the holder of that must not wait for the loop.
 type mediaHub struct {
-	relay   *Relay
-	loop    *driver.Loop
-	node    *media.Node
-	adapter *lite.Adapter
-	router  *router
-	pipes   *pipe.Node
-	memory  hubMemory
-	counts  mediaCounts
+	relay       *Relay
+	loop        *driver.Loop
+	node        *media.Node
+	adapter     *lite.Adapter
+	router      *router
+	pipes       *pipe.Node
+	memory      hubMemory
+	counts      mediaCounts
+	unknownLogs *unknownLogs
 	// shedTimes has the tracks that have shed a subscriber within refusalDuration, and maybe earlier.
 	shedTimes map[media.Track]time.Duration
 
@@ -51,15 +52,20 @@ func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int) *mediaHub {
 	h := &mediaHub{relay: r, loop: driver.NewLoop(), shedTimes: map[media.Track]time.Duration{}}
 	h.router, h.memory = &router{Relay: r, hub: h}, hubMemory{mediaLimits: r.getMediaLimits(), hubCount: hubCount}
 	h.node = media.NewNode(media.Config{
-		Router: h.router, RelayID: r.id, GetTenant: getTenant, OnBroadcastUse: h.router.setNameUsed, OnLoss: h.logLoss,
+		Router: h.router, RelayID: r.id, GetTenant: getTenant, OnBroadcastUse: h.router.setNameUsed, OnLoss: h.logLoss, OnEviction: h.loop.HandleEviction,
 	}, 0)
 	h.adapter, h.pipes = lite.NewAdapter(h.node), pipe.NewNode(h.node, h.loop)
+	h.unknownLogs = newUnknownLogs(h)
 	h.loop.SetMachine(h.node)
 	h.loop.SetCPUMonitor(r.admission.monitor.IsShortOfCPU)
 	h.loop.SetRoundEnd(h.finishRound)
-	h.loop.LimitHeldBytes(h.memory.getHeldLimit(), func(session *driver.Session) {
-		r.logLimited("closed a session whose incomplete frames or unread output exhaust max-cache-mib",
-			"address", session.GetTransport().GetRemoteAddress().String())
+	h.loop.LimitHeldBytes(driver.HeldLimit{
+		MaxBytes: h.memory.getHeldLimit(), GetTenant: getTenant,
+		OnClose: func(session *driver.Session) {
+			r.logLimited("closed a session whose incomplete frames or unread output exhaust max-cache-mib",
+				"address", session.GetTransport().GetRemoteAddress().String())
+		},
+		OnShedInput: func(broadcast string) { h.recordRefusal(refusalMemory, media.Track{Broadcast: broadcast}) },
 	})
 	h.node.SetMaxBytes(h.memory.getCacheLimit())
 	h.loop.SetHost(host.AddHandler)

@@ -58,10 +58,10 @@ func (h *mediaHub) hasJustShed(track media.Track) bool {
 	return hasShed && h.loop.GetTime()-shedTime < refusalDuration
 }
 
-func (h *mediaHub) hasMemory() bool {
+func (h *mediaHub) hasMemory(class admissionClass) bool {
 	h.readOtherUsage(0)
 	h.memory.countNewTracks(h.node.GetStatistics())
-	return h.memory.getTotal().hasCapacity()
+	return h.memory.getTotal().hasCapacityFor(class)
 }
 
 func (c mediaCounts) getRefusalsByLabel() map[string]uint64 {
@@ -73,11 +73,11 @@ func (c mediaCounts) getRefusalsByLabel() map[string]uint64 {
 }
 
 // admitSubscription counts a subscription of the remote side until releaseSubscription, or returns the code of its refusal.
-func (s *mediaSession) admitSubscription(track media.Track) (code transport.ErrorCode, isAdmitted bool) {
+func (s *mediaSession) admitSubscription(track media.Track, class admissionClass) (code transport.ErrorCode, isAdmitted bool) {
 	switch h := s.hub; {
 	case h.relay.isBlocked(track.GetNamespace()):
 		return transport.CodeUnauthorized, false
-	case !h.hasMemory():
+	case !h.hasMemory(class):
 		return h.recordRefusal(refusalMemory, track), false
 	case !s.isRelay && h.hasJustShed(track):
 		return h.recordRefusal(refusalCPU, track), false
@@ -88,6 +88,15 @@ func (s *mediaSession) admitSubscription(track media.Track) (code transport.Erro
 	}
 	s.addSubscriptions(track, 1)
 	return 0, true
+}
+
+// HandleShed counts a subscription of the remote side whose flow the loop has closed.
+func (s *mediaSession) HandleShed(track media.Track) {
+	if s.isRelay {
+		s.hub.recordRefusal(refusalMemory, track)
+	} else {
+		s.hub.recordRefusal(refusalShed, track)
+	}
 }
 
 func (s *mediaSession) releaseSubscription(track media.Track) { s.addSubscriptions(track, -1) }

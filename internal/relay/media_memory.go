@@ -62,7 +62,7 @@ type hubMemory struct {
 	others     mediaUsage
 	othersTime time.Duration
 
-	subscriptionBytes              int
+	subscriptionBytes, stateBytes  int
 	trackCount, retainedTrackCount int
 	bufferBytes, cachedBytes       int
 }
@@ -82,8 +82,22 @@ func (r *Relay) getMediaLimits() mediaLimits {
 	return mediaLimits{maxBytes: r.limits.MaxCacheMiB << 20, maxCacheBytes: math.MaxInt}
 }
 
-// hasCapacity reports whether another track or subscription may be added. It leaves a quarter of the memory to frames.
-func (m mediaMemory) hasCapacity() bool { return m.admittedBytes < m.maxBytes/4*3 }
+// admissionClass is the part of max-cache-mib, in eighths, up to which tracks and subscriptions of one kind are admitted.
+// Those that have been admitted before can continue at a relay that refuses new ones. No client can take the last eighth from the peers.
+type admissionClass int
+
+const (
+	classNew admissionClass = 6 + iota
+	classResumedByClient
+	classResumedByPeer
+)
+
+// hasCapacityFor reports whether another track or subscription of class may be added.
+func (m mediaMemory) hasCapacityFor(class admissionClass) bool {
+	return m.admittedBytes < m.maxBytes/8*int(class)
+}
+
+func (m mediaMemory) hasCapacity() bool { return m.hasCapacityFor(classNew) }
 
 func (m mediaMemory) getUsedBytes() int {
 	return m.admittedBytes + m.heldBytes + m.cachedBytes*residentFactor
@@ -101,7 +115,7 @@ func (m mediaMemory) isScarce() bool {
 
 func (m *hubMemory) getOwnUsage() mediaUsage {
 	return mediaUsage{
-		admittedBytes: m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes,
+		admittedBytes: m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes + m.stateBytes,
 		heldBytes:     max(m.bufferBytes-m.trackCount*trackHeldBytes, 0),
 		cachedBytes:   m.cachedBytes, bufferBytes: m.bufferBytes, maxBufferBytes: m.bufferBytes,
 	}
@@ -137,5 +151,5 @@ func (m *hubMemory) countNewTracks(node media.Statistics) {
 func (m *hubMemory) updateUsage(node media.Statistics, bufferBytes int) {
 	m.retainedTrackCount = max(max(node.TrackCount, node.LogCount)-node.UpstreamCount-node.QueryCount, node.SharedLogCount)
 	m.countNewTracks(node)
-	m.cachedBytes, m.bufferBytes = node.CachedBytes-node.SharedBytes, bufferBytes
+	m.cachedBytes, m.stateBytes, m.bufferBytes = node.CachedBytes-node.SharedBytes, node.StateBytes, bufferBytes
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,5 +117,121 @@ func TestIncompleteFramesBeyondTheirShareCloseTheirSession(t *testing.T) {
 		waitForClose(t, c.Context(), transport.CodeLimitExceeded)
 		r.waitForLog("closed a session whose incomplete frames")
 		established.waitForFrames("live")
+	})
+}
+
+// fillAdmission makes r refuse new subscriptions.
+func (r *testRelay) fillAdmission() {
+	require.NoError(r.t, connectClient(r.t, r.GetClientAddress()).Publish(produceOneFrame(1), "other/x"))
+	r.observeAll().waitForEvents("other/x", active)
+	c := connectClient(r.t, r.GetClientAddress())
+	for index := 0; r.getStatus().Counters.RefusedSubscriptions["memory"] == 0; index++ {
+		c.subscribeTrack("other/x", fmt.Sprint(index))
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestEstablishedSubscriptionIsReroutedThroughAFullRelay(t *testing.T) {
+	runVirtualCases(t, map[string]bool{"origin": true, "transit relay": false}, func(t *testing.T, isOriginFull bool) {
+		origin, first, edge := startRelay(t, "origin", withSmallCache), startRelay(t, "first"), startRelay(t, "edge")
+		second := startRelay(t, "second", withSmallCache)
+		linkPath(t, origin, first, edge)
+		origin.publishNames("live", "established/x")
+		edge.observeAll().waitForActiveCount(1)
+		established := edge.subscribeVideo("established/x")
+		established.waitForFrames("live")
+		map[bool]*testRelay{true: origin, false: second}[isOriginFull].fillAdmission()
+
+		linkPath(t, origin, second, edge)
+		first.killRelay()
+		time.Sleep(5 * time.Second)
+		established.waitForFrames("live")
+		require.Equal(t, describeReset(transport.CodeOverloaded), describeError(connectClient(t, edge.GetClientAddress()).subscribeTrack("established/x", "new").waitForEnd()))
+	})
+}
+
+func TestLargeFramesFromAPeerWaitForMemoryAndSpareAnotherTenant(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const trackCount, frameBytes = 8, 7 << 20
+		origin, edge := startRelay(t, "origin"), startRelay(t, "edge", withLimits(func(limits *config.Limits) { limits.MaxCacheMiB = 192 }))
+		linkPath(t, origin, edge)
+		origin.publishNames("live", "established/x")
+		isDue := make(chan struct{})
+		require.NoError(t, connectClient(t, origin.GetClientAddress()).Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
+			if err := track.WriteFrame(nil); err != nil {
+				return err
+			}
+			<-isDue
+			return produceOneFrame(frameBytes)(ctx, track)
+		}, "large/x"))
+		edge.observeAll().waitForActiveCount(2)
+		established, c := edge.subscribeVideo("established/x"), connectClient(t, edge.GetClientAddress())
+		var receivers []*receiver
+		for index := range trackCount {
+			receivers = append(receivers, c.subscribeTrack("large/x", fmt.Sprint(index)))
+			waitUntilEqual(t, 1, func() int { return len(receivers[index].getFrames()) })
+		}
+
+		close(isDue)
+		for _, r := range receivers {
+			waitUntilEqual(t, 2, func() int { return len(r.getFrames()) })
+		}
+		require.NotZero(t, edge.getStatus().Counters.RefusedSubscriptions["memory"])
+		require.NotContains(t, edge.log.String(), "established/x")
+		established.waitForFrames("live")
+	})
+}
+
+func TestEvictedFramesThatAViewerDoesNotReadCloseItsSession(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const trackCount, frameBytes = 7, 7 << 20
+		r := startRelay(t, "a", withSmallCache)
+		require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(frameBytes), "x"))
+		r.observeAll().waitForActiveCount(1)
+		c := connectRecordClient(t, r.GetClientAddress())
+		for id := 1; id <= 2*trackCount && c.Context().Err() == nil; id++ { // It reads the first frames into its flow control window.
+			query := makeQuery(id, "x", fmt.Sprint(id))
+			query.Subscription = media.SubscriptionID(id)
+			c.sendMessage(query)
+			time.Sleep(time.Second)
+		}
+		waitForClose(t, c.Context(), transport.CodeLimitExceeded)
+	})
+}
+
+func TestCredentialNamesALimitedNumberOfUnknownLogsPerTrack(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a")
+		c := connectRecordClient(t, r.GetClientAddress())
+		for id := 1; id <= 64; id++ {
+			c.sendMessage(makeRequest(id, "x", "video"))
+			c.sendMessage(media.Cancel{Subscription: media.SubscriptionID(id)})
+		}
+		require.Equal(t, media.Reset{Subscription: 65, Code: uint64(transport.CodeLimitExceeded)}, c.exchangeMessage(makeRequest(65, "x", "video")))
+		connectRecordClient(t, r.GetClientAddress()).sendMessage(makeRequest(66, "x", "video"))
+		time.Sleep(7 * time.Second)
+		c.sendMessage(makeRequest(67, "x", "video"))
+		waitUntilEqual(t, 2, func() int { return r.getStatus().Counts.Subscriptions })
+	})
+}
+
+func TestOffersOfOnePublisherStayWithinTheLimits(t *testing.T) {
+	type testCase struct {
+		maxCacheMiB, rangeCount, maxLogCount int
+		reason                               string
+	}
+	cases := map[string]testCase{"many ranges": {1, media.MaxRanges, 32, "memory"}, "many logs": {64, 1, 1100, "duplicate_limit"}}
+	runVirtualCases(t, cases, func(t *testing.T, c testCase) {
+		r := startRelay(t, "a", withLimits(func(limits *config.Limits) { limits.MaxCacheMiB = c.maxCacheMiB }))
+		publisher, offer := connectRecordClient(t, r.GetClientAddress()), media.Offer{Track: media.Track{Broadcast: "x", Name: "video"}}
+		offer.Log.Publications, offer.Log.HasEnded = []media.Publication{{ID: 1, Origin: r.getStatus().ID}}, true
+		for group := range uint64(c.rangeCount) {
+			offer.Ranges.Add(media.Range{Start: media.Position{Group: group}, End: media.Position{Group: group, Index: 1}})
+		}
+		for offer.Log.ID = 1; r.getStatus().Counters.RefusedSubscriptions[c.reason] == 0; offer.Log.ID++ {
+			require.Less(t, int(offer.Log.ID), c.maxLogCount)
+			publisher.sendMessage(offer)
+			time.Sleep(5 * time.Millisecond)
+		}
 	})
 }

@@ -85,7 +85,11 @@ func (s *mediaSession) configureAdapter(c *client, config *lite.Config) {
 	}
 	s.subscriptionBytes = liteSubscriptionBytes
 	config.Admit = func(track media.Track) (code transport.ErrorCode, isAdmitted bool) {
-		if code, isAdmitted = s.admitSubscription(track); !isAdmitted {
+		class := classNew
+		if s.isRelay && h.node.HasTrack(track) { // A SUBSCRIBE does not state that it follows a reroute.
+			class = classResumedByPeer
+		}
+		if code, isAdmitted = s.admitSubscription(track, class); !isAdmitted {
 			releaseQuota()
 		}
 		return code, isAdmitted
@@ -94,7 +98,7 @@ func (s *mediaSession) configureAdapter(c *client, config *lite.Config) {
 		s.releaseSubscription(track)
 		releaseQuota()
 	}
-	config.OnShed = func(track media.Track) { h.recordRefusal(refusalShed, track) }
+	config.OnShed = s.HandleShed
 	config.OnStreamLimit = func(track media.Track) { h.recordRefusal(refusalUpstreamLimit, track) }
 	config.OnObject = func() {
 		h.counts.receivedFrameCount++

@@ -33,7 +33,7 @@ func newRecordGate(session *mediaSession) *recordGate {
 func (g *recordGate) HandleInput(message mediawire.Message) bool {
 	switch m := message.(type) {
 	case media.Query:
-		if !g.hub.node.HasTrack(m.Track) && !g.hub.hasMemory() {
+		if g.requestCounts[m.Track] == 0 && !g.hub.hasMemory(g.classifyMessage(m)) {
 			g.neighbor.RejectMessage(m, uint64(g.hub.recordRefusal(refusalMemory, m.Track)))
 			return true
 		}
@@ -56,6 +56,17 @@ func (g *recordGate) HandleInput(message mediawire.Message) bool {
 	return true
 }
 
+// classifyMessage takes a query or a request. Each new subscription begins with a query that names no log.
+func (g *recordGate) classifyMessage(message media.Message) admissionClass {
+	switch query, isQuery := message.(media.Query); {
+	case isQuery && query.Kind == media.QueryCurrent && query.Log == 0:
+		return classNew
+	case g.isRelay:
+		return classResumedByPeer
+	}
+	return classResumedByClient
+}
+
 // needsSubscription reports whether the next addRequest for track counts against the limits.
 func (g *recordGate) needsSubscription(track media.Track) bool {
 	return g.requestCounts[track]%requestsPerSubscription == 0
@@ -67,7 +78,7 @@ func (g *recordGate) addRequest(message media.Message, track media.Track) bool {
 	if g.requestCounts[track] >= maxTrackRequests && !g.isRelay {
 		code, isAdmitted = g.hub.recordRefusal(refusalDuplicateLimit, track), false
 	} else if g.needsSubscription(track) {
-		code, isAdmitted = g.admitSubscription(track)
+		code, isAdmitted = g.admitSubscription(track, g.classifyMessage(message))
 	}
 	if !isAdmitted {
 		g.neighbor.RejectMessage(message, uint64(code))
@@ -107,8 +118,7 @@ func (g *recordGate) HandleOutput(message media.Message) {
 	}
 }
 
-func (g *recordGate) HandleObject()                { g.hub.counts.receivedFrameCount++ }
-func (g *recordGate) HandleShed(track media.Track) { g.hub.recordRefusal(refusalShed, track) }
+func (g *recordGate) HandleObject() { g.hub.counts.receivedFrameCount++ }
 
 func (g *recordGate) HandleClose() {
 	for id := range g.subscribedTracks {

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"testing"
@@ -59,8 +60,10 @@ func (c *recordClient) sendMessage(message mediawire.Message) {
 func (c *recordClient) exchangeMessage(message mediawire.Message) mediawire.Message {
 	c.t.Helper()
 	if c.sendMessage(message); c.input == nil {
+		ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+		defer cancel()
 		var err error
-		c.input, err = c.AcceptReceiveStream(c.t.Context())
+		c.input, err = c.AcceptReceiveStream(ctx)
 		require.NoError(c.t, err)
 		require.NoError(c.t, c.input.SetReadDeadline(time.Now().Add(waitTimeout)))
 		_, err = v1.ReadVarint(c.input)

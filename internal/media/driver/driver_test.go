@@ -143,7 +143,7 @@ func TestUnreadStreamHoldsBackNoOther(t *testing.T) {
 func TestExcessOfIncompleteInputClosesTheLargestTenantOnly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, closedCount := NewLoop(), 0
-		loop.LimitHeldBytes(3<<20, func(*Session) { closedCount++ })
+		loop.LimitHeldBytes(HeldLimit{MaxBytes: 3 << 20, OnClose: func(*Session) { closedCount++ }})
 		sendIncompleteInput := func(tenant string, frameCount int) *testLink {
 			link := attachLink(t, transporttest.NewLink(t, fastLink), loop, SessionConfig{IsClient: true, Tenant: tenant})
 			sendGroup(link.newFlow(FlowOptions{}), v1.Group{SubscribeID: hoardedID}, nil, makeFrames(frameCount)...)

@@ -66,7 +66,7 @@ type FlowConfig struct {
 	OnTurn func(maxBytes int)
 	// WaitsForBlockedStreams postpones OnTurn while any stream is blocked. It suits a subscriber that reads all streams alike.
 	WaitsForBlockedStreams bool
-	// OnShed, if set, is called after the flow of a client was closed for lack of CPU time.
+	// OnShed, if set, is called after the flow of a client was closed for lack of CPU time, or that of a relay for Loop.LimitHeldBytes.
 	OnShed func()
 	// OnStall, if set, is called when a write has been blocked for StallTimeout. It must close the flow or the session.
 	OnStall func()

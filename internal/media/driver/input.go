@@ -18,6 +18,9 @@ type ReaderFunc func(stream *Stream)
 // HandleReadable calls handle.
 func (handle ReaderFunc) HandleReadable(stream *Stream) { handle(stream) }
 
+// DiscardInput consumes all unread bytes of stream.
+func DiscardInput(stream *Stream) { stream.Discard(len(stream.input.data)) }
+
 type streamInput struct {
 	data               []byte  // The unread bytes, in buffer or else in Loop.inputBuffer.
 	buffer             *[]byte // Pooled. It is nil while no byte is left unread.

@@ -1,28 +1,34 @@
 package driver
 
-import (
-	"fmt"
-
-	"github.com/relaymesh/relaymesh/internal/transport"
-)
-
 const (
 	// readerBytes is the resident memory of an incoming group stream of a blocking transport, with its goroutine.
 	readerBytes = 12 << 10
-	// queuedStreamBytes is that of an outgoing group stream, and chunkBytes that of a queued write without its payload.
+	// queuedStreamBytes is that of any other group stream, and chunkBytes that of a queued write without its payload.
 	queuedStreamBytes = 1 << 10
 	chunkBytes        = 64
 	// maxSharedBacklogBytes is the backlog of a stream behind which payloads count, since the cache may evict them first.
 	maxSharedBacklogBytes = 256 << 10
-	// minHeavyBytes is the memory from which a session can be closed for it.
+	// minHeavyBytes is the memory from which a session can be closed for it, or an InputTransfer shed.
 	minHeavyBytes = 64 << 10
 )
 
 // memoryState counts the memory that the remote sides of a loop's sessions make it hold: incomplete input, unsent output and the state of protocols.
 type memoryState struct {
-	heldBytes, maxHeldBytes int
-	onExcess                func(session *Session)
-	heavySessions           map[*Session]struct{} // The open sessions of clients with at least minHeavyBytes.
+	HeldLimit
+	heldBytes     int
+	heavySessions map[*Session]struct{} // The open sessions of clients with at least minHeavyBytes. Nil without a limit.
+	heavyInputs   map[*Stream]struct{}  // Likewise, the streams of other sessions that have an InputTransfer.
+	queuedPayloads
+}
+
+// HeldLimit is the argument of Loop.LimitHeldBytes.
+type HeldLimit struct {
+	MaxBytes int
+	// GetTenant returns the owner of a broadcast. The transfers between relays belong to no credential, so they are grouped by that.
+	GetTenant func(broadcast string) string
+	// OnClose is called after a session was closed for the limit, and OnShedInput after an InputTransfer was shed.
+	OnClose     func(session *Session)
+	OnShedInput func(broadcast string)
 }
 
 // MemoryReleaser is a Protocol that can do without a part of its held bytes.
@@ -31,17 +37,35 @@ type MemoryReleaser interface {
 	ReleaseMemory()
 }
 
-// LimitHeldBytes makes the loop close sessions of clients while GetHeldBytes exceeds maxBytes: the largest one of the
-// tenant that holds the most. It then calls onExcess. It must precede the first Post.
-func (l *Loop) LimitHeldBytes(maxBytes int, onExcess func(session *Session)) {
-	l.memory = memoryState{maxHeldBytes: maxBytes, onExcess: onExcess, heavySessions: map[*Session]struct{}{}}
+// InputTransfer is the subscription for which a relay sends a stream.
+type InputTransfer interface {
+	// GetBroadcast returns "" if the subscription has ended.
+	GetBroadcast() string
+	// Shed ends the subscription, and discards the input of the stream.
+	Shed(stream *Stream)
 }
 
-// SetMaxHeldBytes replaces the maxBytes of LimitHeldBytes.
-func (l *Loop) SetMaxHeldBytes(maxBytes int) { l.memory.maxHeldBytes = maxBytes }
+// SetTransfer lets the limit of held bytes apply to the input of a stream whose session is never closed for it.
+func (s *Stream) SetTransfer(transfer InputTransfer) {
+	if !s.session.config.IsClient {
+		s.transfer = transfer
+	}
+}
 
-// GetHeldBytes returns the sum of Session.AddHeldBytes, which includes incomplete input and unsent output.
-func (l *Loop) GetHeldBytes() int { return l.memory.heldBytes }
+// LimitHeldBytes makes the loop shed from the tenants that hold the most while GetHeldBytes exceeds limit.MaxBytes.
+// It closes the session of a client, and ends single subscriptions of a relay in both directions. It must precede the first Post.
+func (l *Loop) LimitHeldBytes(limit HeldLimit) {
+	l.memory = memoryState{
+		HeldLimit: limit, heavySessions: map[*Session]struct{}{}, heavyInputs: map[*Stream]struct{}{},
+		queuedPayloads: queuedPayloads{payloads: map[*byte]*queuedPayload{}},
+	}
+}
+
+// SetMaxHeldBytes replaces HeldLimit.MaxBytes.
+func (l *Loop) SetMaxHeldBytes(maxBytes int) { l.memory.MaxBytes = maxBytes }
+
+// GetHeldBytes returns the sum of Session.AddHeldBytes, which includes incomplete input and unsent output, and the payloads of HandleEviction.
+func (l *Loop) GetHeldBytes() int { return l.memory.heldBytes + l.memory.evictedBytes }
 
 // CountClientBytes returns how many bytes of group streams have been sent to clients.
 func (l *Loop) CountClientBytes() uint64 { return l.scheduler.clientBytes }
@@ -51,43 +75,21 @@ func (s *Session) AddHeldBytes(byteCount int) {
 	if s.isClosed {
 		return
 	}
-	m, wasHeavy := &s.loop.memory, s.heldBytes >= minHeavyBytes
-	s.heldBytes, m.heldBytes = s.heldBytes+byteCount, m.heldBytes+byteCount
-	switch isHeavy := s.heldBytes >= minHeavyBytes; {
-	case isHeavy == wasHeavy || !s.config.IsClient || m.heavySessions == nil:
-	case isHeavy:
-		m.heavySessions[s] = struct{}{}
-	default:
-		delete(m.heavySessions, s)
+	m := &s.loop.memory
+	if m.heldBytes += byteCount; s.config.IsClient {
+		updateHeavySet(m.heavySessions, s, s.heldBytes, s.heldBytes+byteCount)
 	}
+	s.heldBytes += byteCount
 }
 
-func (m *memoryState) enforceLimit() {
-	for m.heldBytes > m.maxHeldBytes && len(m.heavySessions) > 0 {
-		tenantBytes, totalBytes := map[string]int{}, 0
-		for s := range m.heavySessions {
-			tenantBytes[s.config.Tenant] += s.heldBytes
-			totalBytes += s.heldBytes
-		}
-		if totalBytes < m.maxHeldBytes/2 { // Admitted subscriptions or peers hold the rest.
-			return
-		}
-		var largest *Session
-		for s := range m.heavySessions {
-			if largest == nil || tenantBytes[s.config.Tenant]+s.heldBytes > tenantBytes[largest.config.Tenant]+largest.heldBytes {
-				largest = s
-			}
-		}
-		if releaser, canRelease := largest.protocol.(MemoryReleaser); canRelease {
-			previousBytes := largest.heldBytes
-			if releaser.ReleaseMemory(); largest.heldBytes <= previousBytes/2 {
-				continue
-			}
-		}
-		reason := fmt.Sprintf("incomplete frames and unread output of the session hold %d KiB, and the relay's share for them is used up (max-cache-mib)",
-			largest.heldBytes>>10)
-		largest.Abort(transport.CodeLimitExceeded, reason)
-		m.onExcess(largest)
+// updateHeavySet keeps element in set while it holds at least minHeavyBytes. set may be nil.
+func updateHeavySet[E comparable](set map[E]struct{}, element E, previousBytes, heldBytes int) {
+	switch isHeavy := heldBytes >= minHeavyBytes; {
+	case isHeavy == (previousBytes >= minHeavyBytes) || set == nil:
+	case isHeavy:
+		set[element] = struct{}{}
+	default:
+		delete(set, element)
 	}
 }
 
@@ -99,12 +101,14 @@ func (s *Stream) updateHeldBytes() {
 	if in.buffer != nil {
 		heldBytes += cap(*in.buffer)
 	}
-	if s.isIncomingGroup && s.blocking != nil && !in.isClosed && in.err == nil {
+	isReceivingGroup := s.isIncomingGroup && !in.isClosed && in.err == nil
+	if isReceivingGroup && s.blocking != nil {
 		heldBytes += readerBytes
-	}
-	if out.flow != nil && !out.isClosed {
+	} else if isReceivingGroup || out.flow != nil && !out.isClosed {
 		heldBytes += queuedStreamBytes
 	}
-	s.session.AddHeldBytes(heldBytes - s.heldBytes)
+	if s.session.AddHeldBytes(heldBytes - s.heldBytes); s.transfer != nil {
+		updateHeavySet(s.session.loop.memory.heavyInputs, s, s.heldBytes, heldBytes)
+	}
 	s.heldBytes = heldBytes
 }

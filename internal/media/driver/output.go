@@ -24,6 +24,7 @@ func (handle WriteObserverFunc) HandleWriteEnd(stream *Stream, err error) { hand
 type chunk struct {
 	copiedBytes int
 	shared      []byte
+	queued      *queuedPayload // That of shared, or nil.
 }
 
 type streamOutput struct {
@@ -69,15 +70,18 @@ func (s *Stream) WriteFrame(prefix, payload []byte) {
 	if out.isClosed || out.isFinished {
 		return
 	}
+	var queued *queuedPayload
 	if s.markPending(); out.unsentBytes > maxSharedBacklogBytes {
 		out.pinnedBytes += len(payload)
+	} else if out.flow != nil {
+		queued = s.session.loop.memory.acquirePayload(payload)
 	}
 	out.copied.pushItems(prefix...)
 	if chunks := out.chunks.getItems(); len(chunks) > 0 && len(chunks[len(chunks)-1].shared) == 0 {
 		last := &chunks[len(chunks)-1]
-		*last = chunk{last.copiedBytes + len(prefix), payload}
+		*last = chunk{last.copiedBytes + len(prefix), payload, queued}
 	} else {
-		out.chunks.pushItems(chunk{len(prefix), payload})
+		out.chunks.pushItems(chunk{len(prefix), payload, queued})
 	}
 	if out.unsentBytes += len(prefix) + len(payload); out.firstFrameEnd == 0 && len(payload) > 0 {
 		out.firstFrameEnd = out.sentBytes + int64(out.unsentBytes)
@@ -114,6 +118,9 @@ func (s *Stream) CancelWrite(code transport.ErrorCode) {
 func (s *Stream) closeOutput() {
 	s.setBusy(false)
 	out := &s.output
+	for _, c := range out.chunks.getItems() {
+		s.session.loop.memory.releasePayload(c.queued)
+	}
 	out.isClosed, out.unsentBytes, out.copied, out.chunks = true, 0, queue[byte]{}, queue[chunk]{}
 	if s.updateHeldBytes(); out.flow != nil {
 		out.flow.removeStream(s)
@@ -177,8 +184,8 @@ func (s *Stream) takeData(buffer []byte, maxBytes int) (data []byte, isLast bool
 		} else {
 			buffer = append(buffer, first.shared[:sharedBytes]...)
 		}
-		if *first = (chunk{first.copiedBytes - copiedBytes, first.shared[sharedBytes:]}); first.copiedBytes+len(first.shared) == 0 {
-			out.chunks.popItem()
+		if *first = (chunk{first.copiedBytes - copiedBytes, first.shared[sharedBytes:], first.queued}); first.copiedBytes+len(first.shared) == 0 {
+			s.session.loop.memory.releasePayload(out.chunks.popItem().queued)
 		}
 	}
 	out.unsentBytes -= byteCount

@@ -169,6 +169,13 @@ func (f *Flow) isStarved() bool {
 	return f.isQueued && !f.isClosed && wait.duration >= maxQueueDuration && wait.cost >= minCompetingCost
 }
 
+func (f *Flow) shedFlow() {
+	if !f.isClosed {
+		f.Close(transport.CodeOverloaded)
+		f.config.OnShed()
+	}
+}
+
 func (s *scheduler) addReviewedFlow(f *Flow) {
 	f.isReviewed, f.reviewIndex, s.reviewedFlows = true, len(s.reviewedFlows), append(s.reviewedFlows, f)
 	if !s.reviewTimer.IsRunning() {
@@ -193,8 +200,7 @@ func (s *scheduler) reviewFlows() {
 		case f.session.isClosed:
 			f.Close(transport.CodeCancelled)
 		case f.session.config.IsClient && f.config.OnShed != nil && f.isStarved():
-			f.Close(transport.CodeOverloaded)
-			f.config.OnShed()
+			f.shedFlow()
 		case f.config.OnStall != nil && slices.ContainsFunc(f.streams, f.isStalled):
 			f.config.OnStall()
 		}

@@ -25,7 +25,7 @@ type Protocol interface {
 // SessionConfig describes the remote side of a Session.
 type SessionConfig struct {
 	// IsClient is set at a relay for the session of a client. When CPU time is short, the
-	// flows of clients are served from the oldest to the newest, and only they are shed.
+	// flows of clients are served from the oldest to the newest, and only they are shed for that.
 	IsClient bool
 	// Tenant groups the sessions of clients for Loop.LimitHeldBytes.
 	Tenant string
@@ -181,7 +181,7 @@ func (a *groupAcceptor) acceptGroups() {
 	s, batch := a.session, a.session.loop.acceptedStreams[:]
 	count := s.events.TakeReceiveStreams(batch, a.requestCall)
 	for _, incoming := range batch[:count] {
-		stream := &Stream{session: s, isOpened: true, signals: signalReadable, reader: s.config.HeaderReader}
+		stream := &Stream{session: s, isOpened: true, isIncomingGroup: true, signals: signalReadable, reader: s.config.HeaderReader}
 		stream.output.isClosed = true
 		stream.events = s.events.ObserveStream(incoming, (*streamObserver)(stream))
 		s.loop.events.pushItems(event{stream: stream})

@@ -14,9 +14,10 @@ type Stream struct {
 	isIncomingGroup bool
 	heldBytes       int // Its part of Session.heldBytes.
 
-	reader Reader
-	input  streamInput
-	output streamOutput
+	reader   Reader
+	transfer InputTransfer // May be nil.
+	input    streamInput
+	output   streamOutput
 }
 
 const (

@@ -180,6 +180,7 @@ func (r *groupReader) cutGroup() {
 func (r *groupReader) closeReader(code transport.ErrorCode) {
 	u := r.upstream
 	r.setPartialFrame(false)
+	r.setWindow(nil)
 	r.isClosed = true
 	r.stream.CancelRead(u.feed.session.encodeCode(code))
 	readers := &u.readers

@@ -101,7 +101,15 @@ func (r *groupReader) inflateFrame(payload []byte, inflatedBytes int) []byte {
 		r.failGroup(transport.CodeDecodingFailed)
 		return nil
 	}
-	r.window = append(r.window, inflated[max(len(inflated)-deflateWindowBytes, 0):]...)
-	r.window = r.window[max(len(r.window)-deflateWindowBytes, 0):]
+	window := r.window
+	window = append(window, inflated[max(len(inflated)-deflateWindowBytes, 0):]...)
+	r.setWindow(window[max(len(window)-deflateWindowBytes, 0):])
 	return inflated
+}
+
+func (r *groupReader) setWindow(window []byte) {
+	if addHeldBytes := r.upstream.feed.session.config.AddHeldBytes; addHeldBytes != nil && len(window) != len(r.window) {
+		addHeldBytes(len(window) - len(r.window))
+	}
+	r.window = window
 }

@@ -192,6 +192,8 @@ type Config struct {
 	OnOversizedFrame func(track media.Track, payloadBytes, maxBytes uint64)
 	// OnUnsupported is called when a subscription or a group of moq-lite-07 is refused for what it needs. That version needs it.
 	OnUnsupported func(cause error)
+	// AddHeldBytes charges the session for memory that the remote side makes it hold. A negative byteCount releases it.
+	AddHeldBytes func(byteCount int)
 	// OnObject is called for each received frame.
 	OnObject func()
 	// RestartRun makes subscribers see a restart of a local publication. It reports false if they have already seen one at its start.

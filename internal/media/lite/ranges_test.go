@@ -190,6 +190,8 @@ func TestCompressedFramesAreInflatedWithTheWindowOfTheirGroup(t *testing.T) {
 		r := newTestRelay(v1.Lite07, v1.Lite07)
 		r.subscribeRanges(liveRange)
 		r.acceptRanges(v1.TrackInfo{Timescale: 1, IsCompressed: true})
+		heldBytes := 0
+		r.publisher.config.AddHeldBytes = func(byteCount int) { heldBytes += byteCount }
 		var compressed bytes.Buffer
 		writer, _ := flate.NewWriter(&compressed, flate.BestCompression)
 		stream := r.newStream()
@@ -204,6 +206,7 @@ func TestCompressedFramesAreInflatedWithTheWindowOfTheirGroup(t *testing.T) {
 		}
 		require.Equal(t, []string{expected}, r.takeTimedGroups(t))
 		require.Equal(t, extraBytes > 0, stream.isCancelled)
+		require.Equal(t, map[bool]int{false: 16}[stream.isCancelled], heldBytes)
 	}
 }
 

@@ -136,6 +136,23 @@ func (s *Session) HandleGroup(stream Stream, header v1.Group) {
 	}
 }
 
+// GetUpstreamBroadcast returns the broadcast of one of this side's subscriptions, or "" unless that is open.
+func (s *Session) GetUpstreamBroadcast(subscribeID uint64) string {
+	if u := s.upstreams[subscribeID]; u != nil {
+		return u.feed.track.Broadcast
+	}
+	return ""
+}
+
+// ShedUpstream ends one of this side's subscriptions for lack of memory. The node requests the rest again.
+func (s *Session) ShedUpstream(subscribeID uint64) {
+	if u := s.upstreams[subscribeID]; u != nil {
+		s.neighbor.ShedUpstream(u.feed.request.id)
+		u.closeUpstream(false)
+		u.feed.closeFeed()
+	}
+}
+
 // HandleHeaderFailure takes the error that has ended a group stream before its header. On a congested link, moq-relay can open
 // a stream and never send its header. Once either side has discarded that, it ends the subscription as after a whole track.
 func (s *Session) HandleHeaderFailure(err error) {

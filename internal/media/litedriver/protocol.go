@@ -30,6 +30,7 @@ func New(adapter *lite.Adapter, session *driver.Session, config Config) Protocol
 	h := &host{session: session, link: config.ExternalLink, root: config.Root, remote: config.Remote, version: config.Version}
 	h.needsScriptProbe = config.IsWebTransport || config.Remote == lite.RemoteExternal
 	config.ClockOffset = time.Duration(time.Now().UnixNano()) - h.GetTime()
+	config.AddHeldBytes = session.AddHeldBytes
 	return Protocol{adapter.AddSession(h, config.Config)}
 }
 
@@ -40,8 +41,18 @@ func (p Protocol) HandleSubscribe(stream *driver.Stream, request v1.Subscribe) {
 
 // HandleGroup implements driver.Protocol.
 func (p Protocol) HandleGroup(stream *driver.Stream, header v1.Group) {
+	stream.SetTransfer(&inputTransfer{p.Session, header.SubscribeID})
 	p.Session.HandleGroup(stream, header)
 }
+
+// inputTransfer implements driver.InputTransfer.
+type inputTransfer struct {
+	session     *lite.Session
+	subscribeID uint64
+}
+
+func (t *inputTransfer) GetBroadcast() string { return t.session.GetUpstreamBroadcast(t.subscribeID) }
+func (t *inputTransfer) Shed(*driver.Stream)  { t.session.ShedUpstream(t.subscribeID) }
 
 // host implements lite.Host.
 type host struct {

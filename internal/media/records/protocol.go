@@ -44,7 +44,7 @@ type Gate interface {
 	HandleOutput(message media.Message)
 	// HandleObject is called for each object that arrives.
 	HandleObject()
-	// HandleShed is called when a subscription to track is reset for lack of CPU time.
+	// HandleShed is called when a subscription to track is reset for lack of CPU time or memory.
 	HandleShed(track media.Track)
 	HandleClose()
 }
@@ -108,7 +108,9 @@ func (p *Protocol) HandleGroup(stream *driver.Stream, header v1.Group) {
 	case header.SubscribeID != SubscribeID:
 		stream.Reset(transport.CodeCancelled)
 	case header.Sequence != 0:
-		stream.SetReader(&receiver{protocol: p})
+		r := &receiver{protocol: p}
+		stream.SetTransfer(r)
+		stream.SetReader(r)
 	case p.controlInput != nil:
 		p.failSession(errors.New("second stream of media messages, expected one"))
 	default:

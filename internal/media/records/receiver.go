@@ -12,7 +12,7 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// receiver reads one record stream. It implements driver.Reader.
+// receiver reads one record stream. It implements driver.Reader and driver.InputTransfer.
 type receiver struct {
 	protocol     *Protocol
 	subscription media.SubscriptionID
@@ -38,6 +38,17 @@ func (r *receiver) HandleReadable(stream *driver.Stream) {
 		}
 		stream.Discard(byteCount)
 	}
+}
+
+func (r *receiver) GetBroadcast() string {
+	return r.protocol.neighbor.GetUpstreamBroadcast(r.subscription)
+}
+
+// Shed reads on until the sender has reset the stream, since STOP_SENDING would close the session.
+func (r *receiver) Shed(stream *driver.Stream) {
+	r.protocol.neighbor.ShedUpstream(r.subscription)
+	stream.SetReader(driver.ReaderFunc(driver.DiscardInput))
+	driver.DiscardInput(stream)
 }
 
 func (r *receiver) readFrame(data []byte) (byteCount int, err error) {

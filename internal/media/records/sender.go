@@ -44,7 +44,10 @@ func (p *Protocol) updateSender(request media.Request) {
 		s.scope.senderCount++
 		config.Scope = &s.scope.PriorityScope
 	} else if p.config.Gate != nil {
-		config.OnStall, config.OnShed = p.closeStalledSession, func() {
+		config.OnStall = p.closeStalledSession
+	}
+	if p.config.Gate != nil {
+		config.OnShed = func() {
 			p.config.Gate.HandleShed(track)
 			p.neighbor.ResetSubscription(s.id, uint64(transport.CodeOverloaded))
 		}

@@ -1,0 +1,39 @@
+package driver
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEvictedPayloadCountsOnceAndShedsTheFlowsOfTheLargestTenant(t *testing.T) {
+	const payloadBytes = 1 << 20
+	loop := NewLoop()
+	loop.LimitHeldBytes(HeldLimit{MaxBytes: 3 * payloadBytes, GetTenant: func(broadcast string) string { return broadcast[:1] }})
+	peer := &Session{loop: loop, events: instantSession{}}
+	var shed []string
+	queuePayload := func(broadcast string, payload []byte) {
+		flow := peer.NewFlow(FlowConfig{Broadcast: broadcast, OnShed: func() { shed = append(shed, broadcast) }})
+		flow.OpenGroup(0, nil).WriteFrame(nil, payload)
+	}
+	shared := make([]byte, payloadBytes)
+	for range 10 {
+		queuePayload("a/popular", shared)
+	}
+	cachedBytes := loop.GetHeldBytes()
+	loop.HandleEviction(shared)
+	require.Equal(t, cachedBytes+payloadBytes, loop.GetHeldBytes())
+
+	for index, broadcast := range []string{"b/1", "b/2", "b/3"} {
+		payload := make([]byte, payloadBytes*3/4+index)
+		queuePayload(broadcast, payload)
+		loop.HandleEviction(payload)
+	}
+	loop.enforceHeldLimit()
+	require.Equal(t, []string{"b/3"}, shed)
+	for loop.scheduler.hasOutput() {
+		loop.scheduler.sendOutput()
+	}
+	require.Less(t, loop.GetHeldBytes(), minHeavyBytes)
+	require.Empty(t, loop.memory.payloads)
+}

@@ -1,0 +1,27 @@
+# What to shed when memory is short
+
+One viewer of 40 tracks with frames of 8 MB took an edge with `max-memory-mib` 256 to 611 MiB, and the relay then closed another tenant's sessions (`finds/limits`, `large-frames-from-peer`).
+
+## Incomplete frames from a peer
+
+A link cannot be closed for its memory, and belongs to no credential. The tenant is therefore the first segment of the name, as in the cache.
+
+| Option | Result |
+| --- | --- |
+| Pause the streams that do not fit | Not built. Three paused streams fill the 24 MiB that media has of a link's window, and then block the frames that were admitted. |
+| Let the sender start few large frames at a time | Not built. It bounds neither the sum of many links nor a sender of 0.4, and needs the size of a record before the reader takes it. |
+| Discard the frame, and fetch it again | Not built. The sender would send all 320 MB in each attempt. |
+| Cancel the subscription, and handle that like a reset by the upstream | 194 MiB and no false end, but 35 of the 40 subscriptions were refused, because a log without a record was not retried. |
+| The same, always with retries | Chosen. |
+
+The shortest incomplete frames go first. Otherwise the ones that are about to finish would be cancelled at each attempt.
+
+## Frames that are being sent
+
+A stream refers to its payload, so an eviction frees nothing while a slow subscriber has the frame. Charging each stream for it would count a keyframe once per viewer. Counting it while it is cached would close fast viewers of a small relay.
+So the loop counts references to each payload above one turn, and the cache reports evictions. An evicted payload counts once, and is divided among its streams only when something has to be shed.
+
+## Sessions
+
+Credentials are levelled from the largest down, by estimated bytes. Estimates within a factor of two, or below 256 KiB, count as equal, and the newest session then goes first: memory that no estimate includes more likely belongs to that.
+Broadcasts count only beyond an eighth of the limit. Otherwise a herd of viewers with a token each would cost the largest publisher its session.
