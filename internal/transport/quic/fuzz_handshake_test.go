@@ -121,7 +121,7 @@ func (h *scriptedHandshake) handleFlyingDatagram(action, index int) {
 		h.listener.HandleDatagram(h.now, datagram.data, h.dialerAddress)
 	case !isValid || !header.CanStartConnection(len(datagram.data)):
 	case action == 5:
-		h.dialer.HandleDatagram(h.now, AppendRetry(nil, h.now, &header, h.dialerAddress), listenerAddress)
+		h.dialer.HandleDatagram(h.now, AppendRetry(nil, h.now, &header, h.dialerAddress, 0), listenerAddress)
 	default:
 		h.listener, h.creditBytes = Accept(h.now, h.listenerConfig, datagram.data, h.dialerAddress), amplificationFactor*len(datagram.data)
 	}

@@ -27,7 +27,7 @@ func FuzzDatagram(f *testing.F) {
 				require.Less(t, len(p.listenerConfig.AppendStatelessResponse(nil, &header, len(datagram))), len(datagram))
 				if header.CanStartConnection(len(datagram)) {
 					require.Nil(t, header.VerifyRetryToken(0, dialerAddress))
-					require.Less(t, len(AppendRetry(nil, 0, &header, dialerAddress)), len(datagram))
+					require.Less(t, len(AppendRetry(nil, 0, &header, dialerAddress, 0)), len(datagram))
 					require.Less(t, len(AppendRefusal(nil, &header, string(datagram))), len(datagram))
 					if connection := Accept(0, p.listenerConfig, bytes.Clone(datagram), dialerAddress); connection != nil {
 						connection.Abort(net.ErrClosed)

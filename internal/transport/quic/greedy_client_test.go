@@ -120,3 +120,22 @@ func TestKeyIsNotUsedBeyondItsConfidentialityLimit(t *testing.T) {
 	}
 	assert.LessOrEqual(t, p.listener.application.sent.packets.end-phase.firstSent, phase.usageLimit)
 }
+
+// The client acknowledges only the newest packet, so each of its small packets causes the retransmission of others.
+func TestRetransmissionsOfTinyFramesCountForTheWorkBudget(t *testing.T) {
+	for frameBytes, isExpensive := range map[int]bool{1: true, 100: false} {
+		p := newClientPair(t, time.Millisecond).completeHandshake(t)
+		p.listener.RaiseLimits(Limits{StreamCount: 10_000})
+		p.injectFrames(appendVarints(nil, frameMaxUniStreams, 1<<40, frameMaxData, 1<<40))
+		for range 10 * MaxDatagramBytes / (frameBytes + 4) {
+			p.sendToClient(t, frameBytes)
+		}
+		takeDatagrams(p.listener, p.now)
+		p.now += 2 * time.Millisecond
+		sent := &p.listener.application.sent
+		newest := sent.packets.end - 1
+		p.injectFrames(appendVarints(nil, frameAck, newest, 0, 0, 0))
+		require.Positive(t, p.listener.GetStatistics().PacketsLost)
+		assert.Equal(t, isExpensive, p.listener.budget.repaidTime-p.now > workBudgetDivisor*50*time.Microsecond, "frameBytes %d", frameBytes)
+	}
+}

@@ -34,11 +34,11 @@ func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source n
 		return
 	}
 	c.statistics.BytesReceived += uint64(len(datagram))
-	c.inputCost = 0
 	for rest := datagram; len(rest) > 0 && c.closure.err == nil; {
 		rest = c.handleFirstPacket(now, rest, source)
 	}
 	c.chargeDatagram(now, len(datagram))
+	c.inputCost = 0
 	if c.handshake != nil {
 		c.handleEarlyPackets(now)
 	}

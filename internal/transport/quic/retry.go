@@ -21,10 +21,11 @@ var retryTokenKey = []byte(rand.Text())
 var retryCipher = newGCM([]byte("\xbe\x0c\x69\x0b\x9f\x66\x57\x5a\x1d\x76\x6b\x54\xe3\x68\xc8\x4e"))
 
 // AppendRetry appends the Retry packet that answers header, which CanStartConnection (RFC 9000, section 17.2.5).
-// Its token is a MAC, the time and the dialer's first destination ID.
-func AppendRetry(output []byte, now time.Duration, header *Header, source netip.AddrPort) []byte {
+// Its token is a MAC, the time and the dialer's first destination ID. shardIndex selects the dialer's loop.
+func AppendRetry(output []byte, now time.Duration, header *Header, source netip.AddrPort, shardIndex int) []byte {
 	retryID := make([]byte, retryIDBytes)
-	rand.Read(retryID) // Its first byte selects the dialer's loop.
+	rand.Read(retryID)
+	retryID[0] = byte(shardIndex)
 	body := append(appendVarints(nil, now.Milliseconds()), header.DestinationID...)
 	packet := binary.BigEndian.AppendUint32([]byte{longHeaderBit | fixedBit | byte(packetRetry)<<4}, version1)
 	packet = appendShortBytes(appendShortBytes(packet, header.SourceID), retryID)

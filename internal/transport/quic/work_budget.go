@@ -4,13 +4,14 @@ import "time"
 
 // Estimated CPU times of the steps that a client can multiply. Measured time would charge a preemption to an innocent client.
 const (
-	frameCost         = 100 * time.Nanosecond
-	newStreamCost     = 500 * time.Nanosecond
-	keyUpdateCost     = 10 * time.Microsecond
-	elementCost       = 2 * time.Nanosecond // To move or visit one element of a list.
-	freeCostPerByte   = 16 * time.Nanosecond
-	maxWorkBurst      = 50 * time.Millisecond
-	workBudgetDivisor = 50 // A client gets 1/50 of a core beyond freeCostPerByte.
+	frameCost          = 100 * time.Nanosecond
+	newStreamCost      = 500 * time.Nanosecond
+	retransmissionCost = 2 * frameCost // Of one frame.
+	keyUpdateCost      = 10 * time.Microsecond
+	elementCost        = 2 * time.Nanosecond // To move or visit one element of a list.
+	freeCostPerByte    = 16 * time.Nanosecond
+	maxWorkBurst       = 50 * time.Millisecond
+	workBudgetDivisor  = 50 // A client gets 1/50 of a core beyond freeCostPerByte.
 	// Beyond the budgets of endpointBudgetFactor clients, an endpoint charges overloadFactor times as much for the cost above
 	// maxUsefulCostPerByte. Otherwise many connections, or one that reconnects for a new burst, could use its whole core.
 	endpointBudgetFactor = 5

@@ -120,7 +120,7 @@ func (e *Endpoint) admitDialLocked(now time.Duration, header *quic.Header, path 
 	})
 	switch {
 	case admission.NeedsRetry:
-		e.loop.batch.AddDatagram(len(quic.AppendRetry(e.loop.getBufferLocked(), now, header, path.Remote)), path)
+		e.loop.batch.AddDatagram(len(quic.AppendRetry(e.loop.getBufferLocked(), now, header, path.Remote, e.selectRetryShardLocked())), path)
 	case admission.Refusal != "":
 		e.loop.batch.AddDatagram(len(quic.AppendRefusal(e.loop.getBufferLocked(), header, admission.Refusal)), path)
 	case admission.HandleResult != nil:
@@ -137,7 +137,7 @@ func (e *Endpoint) decideAdmissionLocked(dial IncomingDial) Admission {
 	if !e.servesClients() {
 		return e.options.AdmitDial(dial)
 	}
-	if isPassed, needsRetry := e.listener.limiter.screenDial(&dial); !isPassed {
+	if isPassed, needsRetry := e.listener.limiter.screenDial(&dial, e.isCrowdedLocked(dial.IsValidated)); !isPassed {
 		return Admission{NeedsRetry: needsRetry}
 	}
 	admission := e.options.AdmitDial(dial)

@@ -123,14 +123,14 @@ func TestFloodsOfDialsLeaveOtherHostsTheirHandshakes(t *testing.T) {
 		answeredCount, dialCount := 0, 0
 		for index := range uint32(floodCount) {
 			dial := IncomingDial{Time: time.Duration(index) * floodInterval, Source: getSource(index)}
-			if isPassed, _ := limiter.screenDial(&dial); isPassed {
+			if isPassed, _ := limiter.screenDial(&dial, false); isPassed {
 				limiter.countFailure(dial.Time, dial.Source, false)
 			}
 			if index%100 == 0 {
 				dial.Source = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(dialCount >> 8), byte(dialCount)}), 1)
-				isPassed, needsRetry := limiter.screenDial(&dial)
+				isPassed, needsRetry := limiter.screenDial(&dial, false)
 				if dial.IsValidated = true; needsRetry {
-					isPassed, _ = limiter.screenDial(&dial)
+					isPassed, _ = limiter.screenDial(&dial, false)
 				}
 				if dialCount++; isPassed {
 					answeredCount++
@@ -139,4 +139,43 @@ func TestFloodsOfDialsLeaveOtherHostsTheirHandshakes(t *testing.T) {
 		}
 		require.Greater(t, answeredCount, dialCount*98/100, name) // One host in 512 shares the bucket of the flood.
 	}
+}
+
+func TestFailedDialsFromManyPortsLeaveOtherHostsTheirHandshakes(t *testing.T) {
+	const floodInterval, floodCount, portCount = time.Second / 4000, 40_000, 190
+	var limiter dialLimiter
+	passedCount := 0
+	for index := range floodCount {
+		now := time.Duration(index) * floodInterval
+		for range 2 {
+			limiter.countFailure(now, getTestAddress(uint16(index%portCount)), true)
+		}
+		dial := IncomingDial{Time: now, Source: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(index >> 8), byte(index)}), 1), IsValidated: true}
+		if isPassed, _ := limiter.screenDial(&dial, false); isPassed {
+			passedCount++
+		}
+	}
+	require.Greater(t, passedCount, floodCount*99/100)
+}
+
+func TestDialsThatSelectOneShardAreSentToTheOthers(t *testing.T) {
+	const shardCount, dialCount = 4, 2000
+	var endpoints []*Endpoint
+	for range shardCount {
+		b, _ := newClientBacklog(t)
+		endpoints = append(endpoints, b.Endpoint)
+	}
+	JoinShards(endpoints)
+	for index := range dialCount {
+		e := endpoints[0]
+		if e.decideAdmissionLocked(IncomingDial{Time: time.Duration(index) * time.Second, Source: getTestAddress(1)}).NeedsRetry {
+			e = endpoints[e.selectRetryShardLocked()]
+		}
+		e.connCount.Add(1)
+	}
+	for _, e := range endpoints {
+		require.LessOrEqual(t, e.CountConnections(), dialCount/shardCount*5/4+minShardExcess+1)
+	}
+	endpoints[0].connCount.Add(dialCount)
+	require.Zero(t, endpoints[0].decideAdmissionLocked(IncomingDial{Source: getTestAddress(1), IsValidated: true}), "a replayed token")
 }

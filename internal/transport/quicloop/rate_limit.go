@@ -56,6 +56,8 @@ var (
 	retryLimit = dialLimit{RateLimit{time.Second / 64, 32}, RateLimit{time.Second / 8000, 16_000}}
 	// failureLimit applies to the others. A dial that is refused or forged costs about 20 µs.
 	failureLimit = dialLimit{RateLimit{time.Second / 20, 32}, RateLimit{time.Second / 4000, 8000}}
+	// hostReserveLimit precedes failureLimit. The ports of one host can empty the buckets of many addresses, but only one reserve.
+	hostReserveLimit = RateLimit{time.Second / 2, 4}
 	// unvalidatedFailureLimit is the refused or forged dials beyond which each sender must prove its address first.
 	unvalidatedFailureLimit = RateLimit{time.Second / 64, 64}
 )
@@ -78,23 +80,28 @@ func (b *dialBudget) takeToken(now time.Duration, source netip.AddrPort, limit d
 type dialLimiter struct {
 	retries, failures   dialBudget
 	unvalidatedFailures TokenBucket
+	hostReserves        RateTable
+}
+
+func (l *dialLimiter) findReserve(source netip.AddrPort) *TokenBucket {
+	return FindBucket(&l.hostReserves, transport.GetHostPrefix(source.Addr()))
 }
 
 // screenDial reports whether dial may be passed to Options.AdmitDial, and otherwise whether it gets a Retry.
-func (l *dialLimiter) screenDial(dial *IncomingDial) (isPassed, needsRetry bool) {
+func (l *dialLimiter) screenDial(dial *IncomingDial, isCrowded bool) (isPassed, needsRetry bool) {
 	switch {
 	case dial.IsValidated:
-		return l.failures.hasToken(dial.Time, dial.Source, failureLimit), false
-	case dial.WaitingCount < maxUnvalidatedBacklog && l.unvalidatedFailures.HasToken(dial.Time, unvalidatedFailureLimit):
+		return !isCrowded && (l.findReserve(dial.Source).HasToken(dial.Time, hostReserveLimit) || l.failures.hasToken(dial.Time, dial.Source, failureLimit)), false
+	case !isCrowded && dial.WaitingCount < maxUnvalidatedBacklog && l.unvalidatedFailures.HasToken(dial.Time, unvalidatedFailureLimit):
 		return true, false
 	}
 	return false, l.retries.takeToken(dial.Time, dial.Source, retryLimit)
 }
 
 func (l *dialLimiter) countFailure(now time.Duration, source netip.AddrPort, isValidated bool) {
-	if isValidated {
-		l.failures.takeToken(now, source, failureLimit)
-	} else {
+	if !isValidated {
 		l.unvalidatedFailures.TakeToken(now, unvalidatedFailureLimit)
+	} else if !l.findReserve(source).TakeToken(now, hostReserveLimit) {
+		l.failures.takeToken(now, source, failureLimit)
 	}
 }

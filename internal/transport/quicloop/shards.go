@@ -2,6 +2,7 @@ package quicloop
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -53,6 +54,44 @@ func (e *Endpoint) findOtherShardLocked(header *quic.Header) *shard {
 		}
 	}
 	return nil
+}
+
+// A dialer selects its shard with its first destination ID, while admission measures the whole process. A shard
+// with far more than the mean number of connections therefore sends new ones to another, with a Retry.
+
+// minShardExcess, beyond a quarter of the mean, is more than random IDs cause.
+const minShardExcess = 32
+
+func (e *Endpoint) getShardLimitLocked() int {
+	totalCount := 0
+	for _, s := range e.shards {
+		totalCount += s.endpoint.CountConnections()
+	}
+	return totalCount*5/4/len(e.shards) + minShardExcess
+}
+
+// isCrowdedLocked allows further dials that a Retry has sent here before the limit was reached. Its token can be replayed.
+func (e *Endpoint) isCrowdedLocked(isValidated bool) bool {
+	if len(e.shards) == 0 {
+		return false
+	} else if isValidated {
+		return e.CountConnections() > e.getShardLimitLocked()+MaxPendingCount
+	}
+	return e.CountConnections() > e.getShardLimitLocked()
+}
+
+// selectRetryShardLocked returns the index of a random shard that is not crowded.
+func (e *Endpoint) selectRetryShardLocked() int {
+	if len(e.shards) == 0 {
+		return 0
+	}
+	firstIndex, limit := rand.IntN(len(e.shards)), e.getShardLimitLocked()
+	for offset := range e.shards {
+		if index := (firstIndex + offset) % len(e.shards); e.shards[index].endpoint.CountConnections() <= limit {
+			return index
+		}
+	}
+	return firstIndex
 }
 
 // forwardDatagram drops datagram if the queue is full, as a socket does.
