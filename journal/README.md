@@ -38,6 +38,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Leases under overload](overload.md)
 - [Large reroutes and overload](large-reroutes.md)
 - [Starved hubs](starved-hubs.md)
+- [Watchers read a shared log](watcher-logs.md)
+- [Fair turns on a client loop](fair-turns.md)
 - [Standbys and hubs under load](standbys-and-hubs-under-load.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Batching a relay's wake-ups](wake-up-batching.md)

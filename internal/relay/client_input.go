@@ -14,11 +14,17 @@ const maxChunkBytes = 64 << 10
 // maxUnconsumedBytes holds the largest message.
 const maxUnconsumedBytes = maxChunkBytes + 8<<10
 
+const (
+	// inputCycleBytes take about 0.1 s. The streams that wait share them, and each turn has at least minInputBytes.
+	inputCycleBytes = 2 << 20
+	minInputBytes   = 4 << 10
+)
+
 var errMessageTooLarge = errors.New("message exceeds the read buffer")
 
 // inputHandler consumes a stream of messages.
 type inputHandler interface {
-	// handleBytesLocked may call pauseInputLocked. isDrained says that no further bytes had arrived.
+	// handleBytesLocked may call pauseInputLocked, or set hasYielded. isDrained says that no further bytes had arrived.
 	handleBytesLocked(data []byte, isDrained bool) (consumedBytes int, err error)
 	// handleEndLocked is called once, with io.EOF, the stream's error or that of handleBytesLocked.
 	handleEndLocked(err error)
@@ -32,6 +38,8 @@ type messageReader struct {
 	// remainder is what the handler has not consumed. An idle stream has no other buffer.
 	remainder          []byte
 	isPaused, hasEnded bool
+	hasYielded         bool // The handler continues with remainder in its next turn.
+	isAdmitted         bool // It has joined clientLoop.newPublishers since it was last drained.
 }
 
 // NotifyReadable implements transport.StreamObserver.
@@ -46,7 +54,7 @@ func (m *messageReader) startInputLocked(c *client, stream transport.ReceiveStre
 	transport.StreamObserver
 },
 ) {
-	m.readable.loop, m.readable.owner, m.readable.runLocked, m.handler = c.loop, c, m.readInputLocked, handler
+	m.readable.owner, m.readable.runLocked, m.handler = c, m.readInputLocked, handler
 	m.stream = c.listenerSession.ObserveControlStream(stream, handler)
 	m.NotifyReadable()
 }
@@ -55,14 +63,28 @@ func (m *messageReader) readInputLocked() {
 	if m.isPaused || m.hasEnded {
 		return
 	}
-	l, maxBytes := m.readable.loop, maxUnconsumedBytes-len(m.remainder)
+	c, l := m.readable.owner, m.readable.owner.loop
+	isNewPublisher := !m.isAdmitted && m == c.evidence.input && c.countBroadcastsLocked() == 0
+	maxBytes := divideBytes(inputCycleBytes, l.events.itemCount+1, minInputBytes, maxChunkBytes)
+	if isNewPublisher {
+		maxBytes = minInputBytes
+	}
+	maxBytes = min(maxBytes, maxUnconsumedBytes-len(m.remainder))
 	data, readErr := m.stream.Receive(append(l.buffer[:0], m.remainder...), maxBytes)
-	isDrained := len(data)-len(m.remainder) < min(maxBytes, maxChunkBytes)
+	isDrained := len(data)-len(m.remainder) < maxBytes
+	if m.isAdmitted, m.hasYielded = !isDrained, false; isNewPublisher && !isDrained {
+		if m.remainder = bytes.Clone(data); !m.readable.isRaised.Swap(true) {
+			l.newPublishers.pushItem(c.credential, &c.turns.newPublishers, &m.readable)
+		}
+		return
+	}
 	consumedBytes, err := m.handler.handleBytesLocked(data, isDrained)
 	switch l.buffer, m.remainder = data, bytes.Clone(data[consumedBytes:]); {
 	case err != nil:
 		m.endInputLocked(err)
 	case m.isPaused:
+	case m.hasYielded:
+		m.NotifyReadable()
 	case errors.Is(readErr, io.EOF) && len(m.remainder) > 0:
 		m.endInputLocked(io.ErrUnexpectedEOF)
 	case readErr != nil:
@@ -82,7 +104,7 @@ func (m *messageReader) pauseInputLocked(waitForLimit func() error) {
 	m.isPaused = true
 	go func() {
 		err := waitForLimit()
-		m.readable.loop.callOnLoop(func() {
+		m.readable.owner.callOnLoop(func() {
 			if m.isPaused = false; err != nil {
 				m.endInputLocked(err)
 			}

@@ -41,7 +41,7 @@ type frameReader struct {
 
 func newFrameReader() *frameReader {
 	f := &frameReader{}
-	f.readable.loop, f.readable.runLocked, f.stream, f.handler = &clientLoop{wake: func() {}}, f.readInputLocked, &f.memory, f
+	f.readable.owner, f.readable.runLocked, f.stream, f.handler = &client{loop: &clientLoop{wake: func() {}}}, f.readInputLocked, &f.memory, f
 	return f
 }
 
@@ -61,7 +61,7 @@ func (f *frameReader) handleEndLocked(err error) { f.endErr = err }
 func (f *frameReader) deliverInput(data []byte, err error) *frameReader {
 	f.memory.input, f.memory.err = append(f.memory.input, data...), err
 	for f.NotifyReadable(); f.hasBacklogLocked(); {
-		f.readable.loop.handleEventsLocked(0)
+		f.readable.owner.loop.handleEventsLocked(0)
 	}
 	return f
 }

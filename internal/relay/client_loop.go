@@ -3,7 +3,6 @@ package relay
 import (
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,21 +25,31 @@ type clientLoop struct {
 	inbox      []*loopEvent
 
 	// The fields below are guarded by Relay.mutex.
-	events  fifo[*loopEvent]
-	pings   pingRound
-	reports fifo[dueReport]
+	events fairQueue[*loopEvent]
+	// newPublishers have long input and no broadcast. One joins events per cycle of that, after turnsUntilAdmission.
+	// If a herd began together, each session's first names would lose their leases while its other input waits.
+	newPublishers       fairQueue[*loopEvent]
+	turnsUntilAdmission int
+	pings               pingRound
+	reports             fifo[dueReport]
+	dueReports          fairQueue[dueReport]
 	outputSchedule
 	// buffer holds one stream's input or output during one call.
 	buffer []byte
 }
 
-// loopEvent calls runLocked on its loop, once for any number of calls of raiseEvent before that.
+// clientTurns are the items of one client in the fairQueues of its loop. Relay.mutex guards them.
+type clientTurns struct {
+	events, newPublishers fifo[*loopEvent]
+	dueReports            fifo[dueReport]
+	writers               [outputKindCount]fifo[*announceWriter]
+}
+
+// loopEvent calls runLocked in a turn of its owner, once for any number of calls of raiseEvent before that.
 type loopEvent struct {
-	loop      *clientLoop
+	owner     *client
 	runLocked func()
-	// owner, if not nil, is the client whose input runLocked handles.
-	owner    *client
-	isRaised atomic.Bool
+	isRaised  atomic.Bool
 }
 
 // startClientLoops adds a clientLoop to each of socketLoops.
@@ -54,7 +63,7 @@ func (r *Relay) startClientLoops() {
 
 // raiseEvent is safe for concurrent use, under any lock.
 func (e *loopEvent) raiseEvent() {
-	if l := e.loop; !e.isRaised.Swap(true) {
+	if l := e.owner.loop; !e.isRaised.Swap(true) {
 		l.inboxMutex.Lock()
 		l.inbox = append(l.inbox, e)
 		l.inboxMutex.Unlock()
@@ -64,16 +73,16 @@ func (e *loopEvent) raiseEvent() {
 
 // callOnLoop returns once runLocked has run, or the relay is closed. If thousands of goroutines waited
 // for Relay.mutex themselves, each handover would cost a trip through the scheduler, and the tick would wait for all.
-func (l *clientLoop) callOnLoop(runLocked func()) (hasRun bool) {
+func (c *client) callOnLoop(runLocked func()) (hasRun bool) {
 	done := make(chan struct{})
-	(&loopEvent{loop: l, runLocked: func() {
+	(&loopEvent{owner: c, runLocked: func() {
 		defer close(done)
 		runLocked()
 	}}).raiseEvent()
 	select {
 	case <-done:
 		return true
-	case <-l.relay.closed:
+	case <-c.relay.closed:
 		return false
 	}
 }
@@ -106,18 +115,32 @@ func runPhase(now timing.Time, hasStep func() bool, runStep func()) (dueAt timin
 }
 
 func (l *clientLoop) handleEventsLocked(now timing.Time) (dueAt timing.Time) {
-	l.inboxMutex.Lock()
-	l.events.pushItems(l.inbox...)
-	clear(l.inbox)
-	l.inbox = l.inbox[:0]
-	l.inboxMutex.Unlock()
-	return runPhase(now, l.events.hasItems, func() {
-		e := l.events.popItem()
-		if e.isRaised.Store(false); e.owner != nil {
-			defer e.owner.recoverPanic()
-		}
+	return runPhase(now, l.collectEvents, func() {
+		e := l.takeEvent()
+		e.isRaised.Store(false)
+		defer e.owner.recoverPanic()
 		e.runLocked()
 	})
+}
+
+// collectEvents empties the inbox, and reports whether an event waits.
+func (l *clientLoop) collectEvents() bool {
+	l.inboxMutex.Lock()
+	defer l.inboxMutex.Unlock()
+	for _, e := range l.inbox {
+		l.events.pushItem(e.owner.credential, &e.owner.turns.events, e)
+	}
+	clear(l.inbox)
+	l.inbox = l.inbox[:0]
+	return l.events.hasItems() || l.newPublishers.hasItems()
+}
+
+func (l *clientLoop) takeEvent() *loopEvent {
+	if l.turnsUntilAdmission--; l.newPublishers.hasItems() && (l.turnsUntilAdmission < 0 || !l.events.hasItems()) {
+		l.turnsUntilAdmission = l.events.itemCount + 1
+		return l.newPublishers.popItem()
+	}
+	return l.events.popItem()
 }
 
 // recoverPanic is deferred by the steps that a client's input drives, so that a defect in them ends only its session.
@@ -127,23 +150,4 @@ func (c *client) recoverPanic() {
 		go c.relay.logger.Error("closing a client session after a panic", "error", value, "stack", string(debug.Stack()))
 		go c.session.Close(transport.CodeCancelled, "internal error of the relay")
 	}
-}
-
-// fifo is a queue that reuses its memory. The zero value is empty.
-type fifo[Item any] struct {
-	items      []Item
-	firstIndex int
-}
-
-func (q *fifo[Item]) hasItems() bool          { return q.firstIndex < len(q.items) }
-func (q *fifo[Item]) countItems() int         { return len(q.items) - q.firstIndex }
-func (q *fifo[Item]) peekItem() Item          { return q.items[q.firstIndex] }
-func (q *fifo[Item]) pushItems(items ...Item) { q.items = append(q.items, items...) }
-
-func (q *fifo[Item]) popItem() Item {
-	item := q.peekItem()
-	if q.firstIndex++; 2*q.firstIndex >= len(q.items) {
-		q.items, q.firstIndex = slices.Delete(q.items, 0, q.firstIndex), 0
-	}
-	return item
 }

@@ -68,7 +68,7 @@ func TestLeaseReportsOfASessionSharePackets(t *testing.T) {
 			stream, err := conn.OpenStream(t.Context())
 			require.NoError(t, err)
 			w := &announceWriter{client: c, watchRequest: watchRequest{leases: &leaseReporter{relay: r, heardAt: map[uint64]timing.Time{}}}}
-			c.loop.callOnLoop(func() { w.startWriterLocked(stream, []string{""}) })
+			c.callOnLoop(func() { w.startWriterLocked(stream, []string{""}) })
 			input, err := link.Dialer.AcceptStream(t.Context())
 			require.NoError(t, err)
 			_, err = input.Write(v1.AppendVarint(nil, 0)) // A clock reading.

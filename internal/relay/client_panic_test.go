@@ -20,9 +20,9 @@ func (s closeRecorder) Close(_ transport.ErrorCode, reason string) { s.reasons <
 
 func TestPanicInAClientsEventEndsOnlyItsSession(t *testing.T) {
 	loop, session, hasRun := &clientLoop{wake: func() {}}, closeRecorder{reasons: make(chan string)}, false
-	faulty := &client{endpoint: endpoint{relay: &Relay{logger: slog.New(slog.DiscardHandler)}, session: session}}
-	(&loopEvent{loop: loop, owner: faulty, runLocked: func() { panic("defect") }}).raiseEvent()
-	(&loopEvent{loop: loop, runLocked: func() { hasRun = true }}).raiseEvent()
+	faulty := &client{endpoint: endpoint{relay: &Relay{logger: slog.New(slog.DiscardHandler)}, session: session}, loop: loop}
+	(&loopEvent{owner: faulty, runLocked: func() { panic("defect") }}).raiseEvent()
+	(&loopEvent{owner: &client{loop: loop}, runLocked: func() { hasRun = true }}).raiseEvent()
 	for loop.handleEventsLocked(0) != timing.Infinity {
 		continue
 	}

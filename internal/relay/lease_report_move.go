@@ -39,7 +39,7 @@ func (m *movedBroadcasts) getHeardAt(previousOriginID uint64) timing.Time {
 }
 
 // addMoveLocked is the announce.WatcherConfig.HandleMove of a leased stream.
-func (l *leaseReporter) addMoveLocked(previous, next *claims.Publication) {
+func (l *leaseReporter) addMoveLocked(previousOriginID uint64, next *claims.Publication) {
 	if l.moves == nil {
 		l.moves = &movedBroadcasts{
 			previousOriginIDs: map[uint64]struct{}{}, nextOriginIDs: map[uint64]struct{}{},
@@ -47,7 +47,7 @@ func (l *leaseReporter) addMoveLocked(previous, next *claims.Publication) {
 		}
 	}
 	m := l.moves
-	m.previousOriginIDs[previous.GetOriginID()], m.nextOriginIDs[next.GetOriginID()] = struct{}{}, struct{}{}
+	m.previousOriginIDs[previousOriginID], m.nextOriginIDs[next.GetOriginID()] = struct{}{}, struct{}{}
 	m.publishers[next.GetRun().GetPublisher()], m.heardAt = struct{}{}, min(m.heardAt, next.GetHeardAt())
 }
 
@@ -126,7 +126,7 @@ func (l *leaseReporter) listIDsLocked(p *claims.Publication, sources []*announce
 	for shown := range p.IterateSiblings() {
 		if shown.HasUniqueID() && announce.IsSameBroadcast(p, shown) {
 			if shown != p {
-				l.addMoveLocked(shown, p)
+				l.addMoveLocked(shown.GetOriginID(), p)
 				l.addStartLeasesLocked(p, shown, sources)
 			}
 			l.startedIDs = append(l.startedIDs, v1.OriginAndID{OriginID: shown.GetOriginID(), ID: shown.ID})

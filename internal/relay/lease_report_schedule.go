@@ -36,7 +36,7 @@ func (c *client) addLeasedStreamLocked(w *announceWriter) {
 		return
 	}
 	c.relay.reports.streamCount++
-	w.leases.sendReport = (&loopEvent{loop: c.loop, runLocked: w.sendReportLocked}).raiseEvent
+	w.leases.sendReport = (&loopEvent{owner: c, runLocked: w.sendReportLocked}).raiseEvent
 	if c.reports.writers = append(c.reports.writers, w); !c.reports.isRunning {
 		c.scheduleReportsLocked()
 	}
@@ -60,7 +60,7 @@ type dueReport struct {
 func (c *client) scheduleReportsLocked() {
 	if c.reports.isRunning = len(c.reports.writers) > 0; c.reports.isRunning {
 		alignment := reportAlignment
-		if c.loop.reports.countItems() < maxTickReportCount {
+		if c.loop.reports.countItems()+c.loop.dueReports.itemCount < maxTickReportCount {
 			alignment = timing.Tick
 		}
 		c.loop.reports.pushItems(dueReport{c, (c.relay.node.Table.GetTime() + reportInterval).Truncate(alignment)})
@@ -68,8 +68,12 @@ func (c *client) scheduleReportsLocked() {
 }
 
 func (l *clientLoop) sendDueReportsLocked(now timing.Time) (dueAt timing.Time) {
-	runPhase(now, func() bool { return l.reports.hasItems() && now >= l.reports.peekItem().dueAt }, func() {
+	for l.reports.hasItems() && now >= l.reports.peekItem().dueAt {
 		due := l.reports.popItem()
+		l.dueReports.pushItem(due.client.credential, &due.client.turns.dueReports, due)
+	}
+	dueAt = runPhase(now, l.dueReports.hasItems, func() {
+		due := l.dueReports.popItem()
 		if now-due.dueAt > timing.Tick {
 			l.relay.reports.lateUntil = now + 2*reportInterval
 		}
@@ -79,9 +83,9 @@ func (l *clientLoop) sendDueReportsLocked(now timing.Time) (dueAt timing.Time) {
 		due.client.scheduleReportsLocked()
 	})
 	if !l.reports.hasItems() {
-		return timing.Infinity
+		return dueAt
 	}
-	return l.reports.peekItem().dueAt
+	return min(dueAt, l.reports.peekItem().dueAt)
 }
 
 // sendReportLocked leaves the report of a busy stream to its next output.
@@ -94,8 +98,8 @@ func (w *announceWriter) sendReportLocked() {
 	if l.queuedBytes += len(report); l.queuedBytes <= maxQueuedReportBytes {
 		_ = w.stream.QueueOutput(report, false) // The next tracked output finds the same error.
 	} else {
-		l.queuedBytes, w.isWriting = 0, true
-		l.relay.busyWatcherCount++
+		l.queuedBytes = 0
+		w.setWritingLocked(true)
 		w.sendOutputLocked(report)
 	}
 }
@@ -138,7 +142,7 @@ func (l *reportLoad) requestAdmission(sessionContext context.Context) <-chan str
 
 func (c *client) waitForReportCapacity() {
 	var admission <-chan struct{}
-	if c.loop.callOnLoop(func() { admission = c.relay.reports.requestAdmission(c.session.Context()) }) {
+	if c.callOnLoop(func() { admission = c.relay.reports.requestAdmission(c.session.Context()) }) {
 		<-admission
 	}
 }

@@ -62,7 +62,7 @@ func (d *discovery07) startDiscovery(c *client, input transport.ReceiveStream) {
 		c.closeSession(err)
 		return
 	}
-	c.loop.callOnLoop(func() {
+	c.callOnLoop(func() {
 		d.openEditCount, d.prefixes, d.encoder = 1, map[uint64]*watchedPrefix{}, announceid.ClaimEncoder{RelayID: c.relay.id, DescribeStart: describeClaim}
 		w := &announceWriter{client: c, watchRequest: watchRequest{codec: d, appendHops: c.appendClaimFieldsLocked}}
 		d.writer, w.isPaused = w, true
@@ -71,7 +71,7 @@ func (d *discovery07) startDiscovery(c *client, input transport.ReceiveStream) {
 		c.evidence.input = &reader.messageReader
 		reader.startInputLocked(c, input, reader)
 		reader.stream = announceInput{reader.stream}
-		context.AfterFunc(ctx, func() { c.loop.callOnLoop(func() { w.endInputLocked(ctx.Err()) }) })
+		context.AfterFunc(ctx, func() { c.callOnLoop(func() { w.endInputLocked(ctx.Err()) }) })
 	})
 }
 
@@ -187,7 +187,7 @@ func (d *discovery07) addPrefixes(added []string) {
 		}
 	}
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), max(prefixCount, 1)).Delay())
-	c.loop.callOnLoop(func() {
+	c.callOnLoop(func() {
 		if d.isEditing = false; w.hasEnded {
 			return
 		}

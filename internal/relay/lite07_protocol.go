@@ -111,7 +111,7 @@ func (p *lite07Protocol) serveAuth(stream transport.Stream, token string) error 
 	if _, err = stream.Write(v1.AppendAuthOK(nil, listValidPrefixes(p.grant.Put), listValidPrefixes(p.grant.Get), lifetime)); err == nil {
 		clearReadDeadline(stream)
 		held := &authStream{}
-		p.loop.callOnLoop(func() { held.startInputLocked(p.client, stream, held) })
+		p.callOnLoop(func() { held.startInputLocked(p.client, stream, held) })
 	}
 	return err
 }

@@ -14,6 +14,9 @@ import (
 // listedNamesPerMessage count as one start for the announce rate. Each costs this relay a lookup, and a start goes to all relays.
 const listedNamesPerMessage = 64
 
+// maxTurnSiblingSteps take about as long as a phase of the client's loop. The bytes of the input do not bound them.
+const maxTurnSiblingSteps = 1 << 14
+
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
 	messageReader
@@ -41,7 +44,7 @@ func (p *liteProtocol) requestAnnouncements() {
 	reader.namePublisher = namePublisher{client: c, requestTime: time.Now(), reportRefusal: reader.queueRefusal}
 	stream, err := c.session.OpenStream(c.session.Context())
 	if err == nil && c.writeAnnounceRequest(stream, "") == nil {
-		c.loop.callOnLoop(func() {
+		c.callOnLoop(func() {
 			p.announcements, c.evidence.input = reader, &reader.messageReader
 			reader.startInputLocked(c, stream, reader)
 		})
@@ -71,8 +74,9 @@ func (c *client) writeAnnounceRequest(stream transport.SendStream, prefix string
 // handleBytesLocked implements inputHandler. It enforces the announce rate by pausing the input.
 func (a *announceReader) handleBytesLocked(data []byte, isDrained bool) (consumedBytes int, err error) {
 	c := a.client
+	stepLimit := c.relay.node.Table.CountSiblingSteps() + maxTurnSiblingSteps
 	for isFull := len(data) > 0; isFull; isFull = a.batch.IsFull() {
-		byteCount, err := a.handleBatchLocked(data[consumedBytes:])
+		byteCount, err := a.handleBatchLocked(data[consumedBytes:], stepLimit)
 		consumedBytes += byteCount
 		isCheckDue := errors.Is(err, errPredecessorCheckDue)
 		if err != nil && !isCheckDue {
@@ -84,7 +88,7 @@ func (a *announceReader) handleBytesLocked(data []byte, isDrained bool) (consume
 		}
 	}
 	if a.listing == nil {
-		c.recordInputLocked(len(data), isDrained)
+		c.recordInputLocked(len(data), isDrained && !a.hasYielded)
 	}
 	return consumedBytes, nil
 }
@@ -97,7 +101,7 @@ func (a *announceReader) chargeListedNameLocked() {
 }
 
 // handleBatchLocked counts every message but the end or the confirmation of a live broadcast, which its start has paid for.
-func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err error) {
+func (a *announceReader) handleBatchLocked(data []byte, stepLimit uint64) (consumedBytes int, err error) {
 	c, r := a.client, a.client.relay
 	if a.listing != nil && c.publisher == nil {
 		return 0, io.EOF
@@ -105,6 +109,9 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 	a.batch = c.quota.StartBatch(r.getTableUsageLocked())
 	hasEnd := false
 	for !a.batch.IsFull() {
+		if a.hasYielded = r.node.Table.CountSiblingSteps() >= stepLimit; a.hasYielded {
+			break
+		}
 		change, byteCount, err := a.ids.ParseMessage(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
 			break

@@ -29,7 +29,7 @@ func (s *moqtEchoSender) SendRequest(*publisher.Request) {
 	go func() {
 		p := s.protocol
 		err := p.exchangeEcho()
-		p.loop.callOnLoop(func() { // It follows the events of the ends that have arrived.
+		p.callOnLoop(func() { // It follows the events of the ends that have arrived.
 			switch {
 			case p.publisher == nil || p.session.Context().Err() != nil:
 			case err != nil:

@@ -93,7 +93,7 @@ func (s *moqtSetup) readSetup(ctx context.Context, session transport.Session, dr
 func (p *moqtProtocol) startSession() bool {
 	ctx, cancel := context.WithTimeout(p.session.Context(), p.relay.stallTimeout)
 	defer cancel()
-	context.AfterFunc(p.session.Context(), func() { p.loop.callOnLoop(p.closePublisherLocked) })
+	context.AfterFunc(p.session.Context(), func() { p.callOnLoop(p.closePublisherLocked) })
 	var err error
 	if p.controlStream, err = p.session.OpenSendStream(ctx); err == nil {
 		options := moqt.MakePairs(moqt.Pair{Type: moqt.OptionImplementation, Bytes: []byte("relaymesh")})
@@ -110,7 +110,7 @@ func (p *moqtProtocol) startSession() bool {
 	}
 	p.hopID = setup.HopID
 	close(p.isStarted)
-	p.loop.callOnLoop(func() {
+	p.callOnLoop(func() {
 		p.observeStreamLocked(setup.controlStream).isControl = true
 		for stream, streamType := range setup.earlyStreams {
 			p.attachMediaOnceLocked()
@@ -166,7 +166,7 @@ func (p *moqtProtocol) dispatchRequest(stream transport.Stream, message *moqt.Me
 	case v1.HasPrefix(name, moqtSessionNamespace):
 		p.refuseWithMessage(stream, ietf.MakeRequestError(transport.CodeNotFound))
 	case message.IsJoining:
-		p.loop.callOnLoop(p.attachMediaOnceLocked)
+		p.callOnLoop(p.attachMediaOnceLocked)
 		p.media.AddRequest(stream, func(adopted *driver.Stream) { p.adapter.HandleJoiningFetch(adopted, *message) })
 	case message.Type == moqt.TypeSubscribe, message.Type == moqt.TypeFetch, message.Type == moqt.TypeTrackStatus:
 		p.serveTrackRequest(stream, message, name)

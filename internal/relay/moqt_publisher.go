@@ -73,8 +73,8 @@ func (p *moqtProtocol) servePublish(stream transport.Stream, message *moqt.Messa
 		b, publication := p.findBroadcastLocked(entry.name)
 		entry.trackCount++
 		b.ExpectedCount.Add(1)
-		closure := &loopEvent{loop: p.loop, owner: p.client, runLocked: func() { p.quota.Release(quota.Subscriptions, 1) }}
-		end := &loopEvent{loop: p.loop, owner: p.client, runLocked: func() {
+		closure := &loopEvent{owner: p.client, runLocked: func() { p.quota.Release(quota.Subscriptions, 1) }}
+		end := &loopEvent{owner: p.client, runLocked: func() {
 			entry.trackCount--
 			p.releaseNameLocked(entry)
 		}}
@@ -91,7 +91,7 @@ func (p *moqtProtocol) acquireName(relativeName string, isCancelledLocked func()
 	for isDone := false; !isDone; {
 		var waitForLimits func() error
 		isDone = true
-		p.loop.callOnLoop(func() {
+		p.callOnLoop(func() {
 			if p.session.Context().Err() != nil || isCancelledLocked() {
 				return
 			}
@@ -125,7 +125,7 @@ func (p *moqtProtocol) startNameLocked(relativeName string) (entry *moqtName, ra
 	switch err := n.publishNameLocked([]byte(relativeName), []uint64{p.hopID}); {
 	case errors.Is(err, errPredecessorCheckDue):
 		n.predecessorCheck = sync.OnceValue(func() error {
-			defer p.loop.callOnLoop(func() { n.predecessorCheck = nil })
+			defer p.callOnLoop(func() { n.predecessorCheck = nil })
 			return n.waitForLimits(true, 0)
 		})
 	case err != nil:

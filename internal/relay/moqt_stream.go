@@ -99,5 +99,5 @@ func (p *moqtProtocol) parseMessages(data []byte, expectedType moqt.MessageType,
 
 // refuseWithMessage sends a REQUEST_ERROR and FIN. STOP_SENDING could make the client cancel the request before it has read that.
 func (p *moqtProtocol) refuseWithMessage(stream transport.Stream, refusal moqt.Message) {
-	p.loop.callOnLoop(func() { p.observeStreamLocked(stream).sendMessageLocked(refusal, true) })
+	p.callOnLoop(func() { p.observeStreamLocked(stream).sendMessageLocked(refusal, true) })
 }

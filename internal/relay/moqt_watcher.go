@@ -55,7 +55,7 @@ func (w *moqtWatch) handleInput(data []byte) (consumedBytes int, err error) {
 	})
 }
 
-// moqtEncoder implements announce.Encoder. Both drafts have the same messages, so all their watchers of a prefix share each end.
+// moqtEncoder implements announce.Encoder. Both drafts have the same messages.
 type moqtEncoder struct {
 	suffixPrefix string
 }
@@ -68,4 +68,4 @@ func (e moqtEncoder) AppendEnd(output []byte, _ uint32, suffix string, _ []uint6
 	return moqt.AppendNamespaceChange(output, false, v1.JoinPath(e.suffixPrefix, suffix))
 }
 
-func (moqtEncoder) MoveIndex(_, _ uint32) {}
+func (moqtEncoder) CountHeldBytes() int { return 0 }

@@ -54,7 +54,7 @@ func (p *liteProtocol) serveProbe(stream transport.Stream) {
 	}
 	clearReadDeadline(stream)
 	reporter := &rateReporter{client: p.client}
-	hasStarted := p.loop.callOnLoop(func() {
+	hasStarted := p.callOnLoop(func() {
 		if p.rateReporter != nil { // One timer per session bounds the cost.
 			p.rateReporter.endInputLocked(nil)
 		}

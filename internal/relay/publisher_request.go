@@ -67,7 +67,7 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 	if err != nil {
 		return
 	}
-	c.loop.callOnLoop(func() {
+	c.callOnLoop(func() {
 		if c.publisher != nil {
 			c.publisher.HandleRequestSent(request)
 		}
@@ -82,7 +82,7 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 			stream.CancelRead(transport.CodeCancelled)
 		})
 	}
-	c.loop.callOnLoop(func() {
+	c.callOnLoop(func() {
 		if reader := (&announceReader{namePublisher: namePublisher{client: c}, root: request.Prefix, listing: request, ids: &announceid.Decoder{Version: c.version}}); err == nil {
 			reader.startInputLocked(c, stream, reader)
 		} else {

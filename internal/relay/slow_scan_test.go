@@ -10,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -26,7 +27,7 @@ func TestScanStepsThatFillTheirPhaseDoNotStarveLiveOutput(t *testing.T) {
 		core := nodetest.NewMesh(t, 1).Relays[0]
 		l := &clientLoop{relay: &Relay{node: core.Node, pendingOutputs: map[*announceWriter]timing.Time{}}}
 		addWriter := func(isScanning bool) *announceWriter {
-			w := &announceWriter{client: &client{endpoint: endpoint{relay: l.relay}, loop: l}, isScanning: isScanning}
+			w := &announceWriter{client: &client{endpoint: endpoint{relay: l.relay}, loop: l, quota: &quota.Session{}}, isScanning: isScanning}
 			w.stream, w.sources = slowOutputStream{}, []*announce.Watcher{core.AddWatcher("").Watcher}
 			l.addWriter(w)
 			return w

@@ -36,6 +36,7 @@ type announceWriter struct {
 	isWriting bool
 	// pendingBytes is the size of the last output until that has left the relay.
 	pendingBytes int
+	heldBytes    int // Its part of quota.Session.GetHeldBytes.
 	// isScanning is set from the beginning of a scan until the output is complete.
 	isScanning bool
 	hasFIN     bool // Only with outlastsFIN.
@@ -82,7 +83,7 @@ func (c *client) serveAnnouncements(stream transport.Stream, request watchReques
 	if leases != nil {
 		c.waitForReportCapacity()
 	}
-	c.loop.callOnLoop(func() {
+	c.callOnLoop(func() {
 		w := &announceWriter{client: c, watchRequest: request, prefixCount: prefixCount}
 		w.startWriterLocked(stream, prefixes)
 	})
@@ -90,7 +91,7 @@ func (c *client) serveAnnouncements(stream transport.Stream, request watchReques
 }
 
 func (w *announceWriter) startWriterLocked(stream transport.ReceiveStream, prefixes []string) {
-	w.writable.loop, w.writable.runLocked, w.isScanning = w.client.loop, w.handleWritableLocked, true
+	w.writable.owner, w.writable.runLocked, w.isScanning = w.client, w.handleWritableLocked, true
 	w.startInputLocked(w.client, stream, w)
 	w.addWatchersLocked(prefixes)
 }
@@ -117,6 +118,7 @@ func (w *announceWriter) handleEndLocked(err error) {
 		w.client.removeLeasedStreamLocked(w)
 	}
 	w.client.quota.Release(quota.WatchedPrefixes, w.prefixCount)
+	w.chargeMemoryLocked()
 	w.stream.CancelRead(transport.CodeCancelled)
 	w.stream.CancelWrite(transport.CodeCancelled)
 	w.handleWritableLocked()
@@ -125,7 +127,7 @@ func (w *announceWriter) handleEndLocked(err error) {
 func (w *announceWriter) addWatchersLocked(prefixes []string) {
 	r := w.client.relay
 	appendHops := w.appendHops
-	var handleMove func(previous, next *claims.Publication)
+	var handleMove func(previousOriginID uint64, next *claims.Publication)
 	if w.leases != nil {
 		handleMove = w.leases.addMoveLocked
 		appendHops = func(hops []uint64, p *claims.Publication) []uint64 {
@@ -158,10 +160,19 @@ func (w *announceWriter) removeWatchersLocked(removed []*announce.Watcher) {
 	}
 }
 
+// setWritingLocked requires a change of isWriting.
+func (w *announceWriter) setWritingLocked(isWriting bool) {
+	change := -1
+	if w.isWriting = isWriting; isWriting {
+		change = 1
+	}
+	w.client.busyWatcherCount += change
+	w.client.relay.busyWatcherCount += change
+}
+
 func (w *announceWriter) startWritingLocked() {
 	if l := w.client.loop; !w.isWriting {
-		w.isWriting = true
-		l.relay.busyWatcherCount++
+		w.setWritingLocked(true)
 		l.addWriter(w)
 		l.wake()
 	}
@@ -190,16 +201,29 @@ func (w *announceWriter) handleWritableLocked() {
 // writeOutputLocked is one turn in the outputSchedule.
 func (w *announceWriter) writeOutputLocked() (byteCount int) {
 	l := w.client.loop
-	switch l.buffer = w.takeOutputLocked(l.buffer[:0]); {
+	l.buffer = w.takeOutputLocked(l.buffer[:0], l.getTurnBytes(w))
+	switch w.chargeMemoryLocked(); {
 	case len(l.buffer) > 0:
 		w.sendOutputLocked(l.buffer)
 	case slices.ContainsFunc(w.sources, (*announce.Watcher).HasQueuedStarts):
 		l.addWriter(w)
 	default:
-		w.isWriting, w.isScanning = false, false
-		l.relay.busyWatcherCount--
+		w.setWritingLocked(false)
+		w.isScanning = false
 	}
 	return len(l.buffer)
+}
+
+// chargeMemoryLocked tells the session's account what its watchers hold beyond their fixed size.
+func (w *announceWriter) chargeMemoryLocked() {
+	heldBytes := 0
+	for _, source := range w.sources {
+		heldBytes += source.CountHeldBytes()
+	}
+	if heldBytes != w.heldBytes {
+		w.client.quota.AddHeldBytes(heldBytes - w.heldBytes)
+		w.heldBytes = heldBytes
+	}
 }
 
 // sendOutputLocked is followed by handleWritableLocked.
@@ -216,12 +240,11 @@ func (w *announceWriter) sendOutputLocked(output []byte) {
 }
 
 // takeOutputLocked may use the capacity of buffer, which is empty.
-func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
+func (w *announceWriter) takeOutputLocked(buffer []byte, limit int) []byte {
 	isScanning := slices.ContainsFunc(w.sources, (*announce.Watcher).IsScanning)
-	endLimit, limit := maxChunkBytes, maxChunkBytes/2
-	output := w.appendMessagesLocked(buffer, endLimit, limit)
+	output := w.appendMessagesLocked(buffer, 2*limit, limit)
 	if w.isScanning = w.isScanning || isScanning; w.leases != nil && w.sources != nil {
-		output = w.leases.addReportsLocked(output, w.sources, len(output) < limit)
+		output = w.leases.addReportsLocked(output, w.sources, len(output) < limit && !w.hasUnreadEndsLocked())
 	} else if w.codec != nil && !w.hasEnded {
 		output = w.codec.finishOutput(output, slices.ContainsFunc(w.sources, (*announce.Watcher).IsScanning))
 	}
@@ -237,9 +260,14 @@ func (w *announceWriter) appendMessagesLocked(output []byte, endLimit, startLimi
 			output, w.nextSourceIndex = appendMessages(w.sources[index], output, limit-len(output)), index+1
 		}
 	}
-	appendFromSources((*announce.Watcher).AppendEnds, endLimit)
-	appendFromSources((*announce.Watcher).AppendStarts, startLimit)
+	if appendFromSources((*announce.Watcher).AppendEnds, endLimit); !w.hasUnreadEndsLocked() {
+		appendFromSources((*announce.Watcher).AppendStarts, startLimit)
+	}
 	return output
+}
+
+func (w *announceWriter) hasUnreadEndsLocked() bool {
+	return slices.ContainsFunc(w.sources, (*announce.Watcher).HasUnreadEnds)
 }
 
 // parseWatcherOutput decodes the first message of output.

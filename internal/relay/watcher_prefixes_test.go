@@ -19,7 +19,7 @@ func TestStartsOfOneGrantedPrefixDelayNeitherEndsNorStartsOfAnother(t *testing.T
 		w.sources = append(w.sources, r.Announcer.AddWatcher(announce.WatcherConfig{Prefix: prefix, Encoder: announce.V1Encoder{SuffixPrefix: prefix}, Wake: func() {}}))
 	}
 	takeEvents := func() (events []string) {
-		output := w.takeOutputLocked(nil)
+		output := w.takeOutputLocked(nil, maxChunkBytes/2)
 		for _, message := range nodetest.DecodeAnnouncements(t, output) {
 			events = append(events, fmt.Sprintf("%s %t", message.Suffix, message.Active))
 		}

@@ -5,6 +5,14 @@ import "github.com/relaymesh/relaymesh/internal/core/timing"
 // maxRoundOutputBytes takes the transport about a millisecond.
 const maxRoundOutputBytes = 256 << 10
 
+const (
+	// outputCycleBytes take about 0.1 s. The writers that wait share them, and each turn has at least minOutputBytes, which fill a packet.
+	outputCycleBytes = 16 << 20
+	minOutputBytes   = 1 << 10
+	// sessionOutputBytes wait in the transport for all writers of a session, which share its connection.
+	sessionOutputBytes = 1 << 20
+)
+
 // The kinds of output.
 const (
 	outputLive = iota
@@ -13,40 +21,40 @@ const (
 )
 
 // outputSchedule orders the announceWriters of one loop that have output. The table scans
-// of new watchers must not delay the ends of others. Within each kind, sessions take turns.
+// of new watchers must not delay the ends of others.
 type outputSchedule struct {
-	// clients are those whose client.readyWriters of that kind is not empty.
-	clients               [outputKindCount]fifo[*client]
+	writers               [outputKindCount]fairQueue[*announceWriter]
 	startsWithScan        bool
 	hasLargeBlockingWrite bool // In this round.
 }
 
-func (s *outputSchedule) addWriter(w *announceWriter) {
-	kind := outputLive
+func (w *announceWriter) getOutputKind() int {
 	if w.isScanning {
-		kind = outputScan
+		return outputScan
 	}
-	if !w.client.readyWriters[kind].hasItems() {
-		s.clients[kind].pushItems(w.client)
-	}
-	w.client.readyWriters[kind].pushItems(w)
+	return outputLive
+}
+
+func (s *outputSchedule) addWriter(w *announceWriter) {
+	kind := w.getOutputKind()
+	s.writers[kind].pushItem(w.client.credential, &w.client.turns.writers[kind], w)
 }
 
 func (s *outputSchedule) hasWriters() bool {
-	return s.clients[outputLive].hasItems() || s.clients[outputScan].hasItems()
+	return s.writers[outputLive].hasItems() || s.writers[outputScan].hasItems()
 }
 
 func (s *outputSchedule) takeWriter(prefersScan bool) *announceWriter {
-	kind := outputLive
-	if s.clients[outputScan].hasItems() && (prefersScan || !s.clients[outputLive].hasItems()) {
-		kind = outputScan
+	if s.writers[outputScan].hasItems() && (prefersScan || !s.writers[outputLive].hasItems()) {
+		return s.writers[outputScan].popItem()
 	}
-	c := s.clients[kind].popItem()
-	w := c.readyWriters[kind].popItem()
-	if c.readyWriters[kind].hasItems() {
-		s.clients[kind].pushItems(c)
-	}
-	return w
+	return s.writers[outputLive].popItem()
+}
+
+// getTurnBytes returns the limit of the starts in the current turn of w.
+func (s *outputSchedule) getTurnBytes(w *announceWriter) int {
+	maxBytes := divideBytes(sessionOutputBytes, w.client.busyWatcherCount, minOutputBytes, maxChunkBytes/2)
+	return divideBytes(outputCycleBytes, s.writers[w.getOutputKind()].itemCount+1, minOutputBytes, maxBytes)
 }
 
 // writeOutputsLocked begins every second round with a scan, so that neither kind starves if one step uses up a round.
@@ -71,6 +79,8 @@ func (r *Relay) closeStalledClientsLocked(now timing.Time) {
 		if now-writtenAt >= r.stallTimeout {
 			delete(r.pendingOutputs, w)
 			w.client.closeSession(errStalled)
+		} else if now-writtenAt >= timing.Tick { // The logs grow without a turn.
+			w.chargeMemoryLocked()
 		}
 	}
 }

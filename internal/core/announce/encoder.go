@@ -2,15 +2,15 @@ package announce
 
 import v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 
-// Encoder writes the messages of a Watcher in one protocol version. It must be comparable: the watchers
-// of one prefix that have equal encoders share the bytes of each end. index is a Publication.Index.
+// Encoder writes the messages of a Watcher in one protocol version, in the order of its output.
+// index is a small number that identifies a broadcast from its start to its end.
 type Encoder interface {
-	// AppendStart is called in the order of the output. hops begins with the publication and ends with this relay.
+	// AppendStart gets hops that begin with the publication and end with this relay.
 	AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte
-	// AppendEnd appends at least one byte. It is called when the end is queued, after which index may be reused.
+	// AppendEnd appends at least one byte.
 	AppendEnd(output []byte, index uint32, suffix string, hops []uint64) []byte
-	// MoveIndex says that the start which was encoded with the index previous will be ended with next.
-	MoveIndex(previous, next uint32)
+	// CountHeldBytes estimates the memory for the broadcasts that have started.
+	CountHeldBytes() int
 }
 
 // V1Encoder writes moq-lite-04.
@@ -29,5 +29,5 @@ func (e V1Encoder) AppendEnd(output []byte, _ uint32, suffix string, hops []uint
 	return v1.AppendAnnounce(output, false, []byte(v1.JoinPath(e.SuffixPrefix, suffix)), hops)
 }
 
-// MoveIndex implements Encoder.
-func (V1Encoder) MoveIndex(_, _ uint32) {}
+// CountHeldBytes implements Encoder.
+func (V1Encoder) CountHeldBytes() int { return 0 }

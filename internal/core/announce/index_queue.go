@@ -5,6 +5,8 @@ type indexQueue []indexRun
 
 type indexRun struct{ first, last uint32 }
 
+const indexRunBytes = 8
+
 func (q *indexQueue) pushIndex(index uint32) {
 	if count := len(*q); count > 0 && (*q)[count-1].last+1 == index {
 		(*q)[count-1].last = index

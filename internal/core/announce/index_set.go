@@ -7,7 +7,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/bitset"
 )
 
-// indexSet is a bit set of publications. The zero value is dense, which suits a watcher of all names.
+// indexSet is a bit set of publications or of announcement slots. The zero value is dense, which suits a watcher of all names.
 type indexSet struct {
 	denseWords []uint64
 	// sparseWords is nil if the set is dense. It has the words that are not zero, except that openWord replaces the one at
@@ -20,6 +20,11 @@ type indexSet struct {
 
 // newSparseSet returns a set that is small for a narrow prefix, and under a byte per name for a wide one.
 func newSparseSet() indexSet { return indexSet{sparseWords: map[uint32]uint64{}} }
+
+func (s *indexSet) countBytes() int {
+	const denseWordBytes, sparseWordBytes = 8, 32
+	return cap(s.denseWords)*denseWordBytes + len(s.sparseWords)*sparseWordBytes
+}
 
 func (s *indexSet) storeOpenWord() {
 	if s.openWord == 0 {

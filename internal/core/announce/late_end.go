@@ -22,12 +22,13 @@ const (
 // be a reappearance. The starts of that name therefore wait for evidence from after the delivery.
 // The Gate of a publication tells when its name last ended, so a watcher keeps no record per name.
 type lateEndGate struct {
-	// queuedEnds describes both endQueues, and writtenEnds those that the reader has taken and may still be writing.
+	// queuedEnds describes the ends that were output while others were unread, and writtenEnds a whole such batch, which the reader may still be writing.
 	queuedEnds, writtenEnds endBatch
 	// promptUntil is the time by which writtenEnds must be sent to count as prompt. It is timing.Never if they are late or exceed a packet.
 	promptUntil    timing.Time
 	lateDeliveries []endDelivery // Oldest first.
 	heldStarts     indexQueue
+	isRetryDue     bool // A tick has passed since the first of heldStarts.
 }
 
 type endBatch struct {
@@ -38,9 +39,9 @@ type endBatch struct {
 // endDelivery says that the subscriber had read, by deliveredAt, the ends from queuedAt until then.
 type endDelivery struct{ queuedAt, deliveredAt timing.Time }
 
-func (b *endBatch) addEnd(now timing.Time, byteCount int, isFault bool) {
-	if b.byteCount == 0 {
-		b.queuedAt = now
+func (b *endBatch) addEnd(endedAt timing.Time, byteCount int, isFault bool) {
+	if b.byteCount == 0 || endedAt < b.queuedAt {
+		b.queuedAt = endedAt
 	}
 	if b.byteCount += byteCount; isFault {
 		b.faultCount++
@@ -71,14 +72,14 @@ func (w *Watcher) recordDelivery() {
 	w.writtenEnds = endBatch{}
 }
 
-// mayHaveEnded reports whether the name of p can have ended between two times. The table forgets an end after timing.Retention.
-func mayHaveEnded(p *claims.Publication, from, until timing.Time) bool {
-	return p.GetGate() >= from || until-from >= timing.Retention-timing.FreshAge
+// mayHaveEnded reports whether the name of p can have ended between two times. The table forgets an end after timing.Retention at the latest.
+func (w *Watcher) mayHaveEnded(p *claims.Publication, from, until timing.Time) bool {
+	return max(p.GetGate(), w.announcer.table.GetFreedGate()) >= from || until-from >= timing.Retention-timing.FreshAge
 }
 
 // isAwaitingWrite reports whether the start of p must not join the current output, which can take any time to send.
 func (w *Watcher) isAwaitingWrite(p *claims.Publication) bool {
-	return p != nil && w.writtenEnds.byteCount > 0 && w.promptUntil == timing.Never && mayHaveEnded(p, w.writtenEnds.queuedAt, w.announcer.clock.Now)
+	return p != nil && w.writtenEnds.byteCount > 0 && w.promptUntil == timing.Never && w.mayHaveEnded(p, w.writtenEnds.queuedAt, w.announcer.clock.Now)
 }
 
 // hasPassedGate reports whether a start is no reappearance, either of the name or of the
@@ -86,7 +87,7 @@ func (w *Watcher) isAwaitingWrite(p *claims.Publication) bool {
 // whole lease, and a live standby must not be missing for that long.
 func (w *Watcher) hasPassedGate(p *claims.Publication) bool {
 	for _, delivery := range slices.Backward(w.lateDeliveries) {
-		if !mayHaveEnded(p, delivery.queuedAt, delivery.deliveredAt) {
+		if !w.mayHaveEnded(p, delivery.queuedAt, delivery.deliveredAt) {
 			continue
 		}
 		gate := w.announcer.deferPastStall(delivery.deliveredAt)

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/core/claims"
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -16,8 +15,8 @@ type WatcherConfig struct {
 	ExcludeHop uint64 // Broadcasts whose hop list has this ID are not started. Zero for none.
 	// RepeatsStarts asks for another Active, without an Ended, when a twin from another origin continues a broadcast.
 	RepeatsStarts bool
-	// HandleMove, if not nil, is called when next continues a started broadcast.
-	HandleMove func(previous, next *claims.Publication)
+	// HandleMove, if not nil, is called by AppendEnds if next has continued a started broadcast of another publication.
+	HandleMove func(previousOriginID uint64, next *claims.Publication)
 	// AppendHops, if not nil, supplies the hop list of each start, for which HasStarted holds by then.
 	AppendHops func(hops []uint64, p *claims.Publication) []uint64
 	// Encoder is V1Encoder{} if it is nil.
@@ -32,16 +31,16 @@ type Watcher struct {
 	announcer *Announcer
 	group     *watcherGroup
 	config    WatcherConfig
-	position  int // In its group.
+	position  int           // In its group.
+	cursors   [logCount]int // The positions of its first unread entries in the logs of its group.
 
 	isAwake bool
 	// ShownID is the ID in the last Active of the name that equals the prefix, or 0.
 	ShownID uint64
-	// Publications are held by their Index, and checked again when they are output.
-	active               indexSet // Those whose Active was output, and whose Ended is not queued.
-	faultEnds, cleanEnds endQueue // They precede all starts.
-	starts               indexQueue
-	queued               indexSet // The members of starts and heldStarts.
+	active  indexSet // The slots whose Active was output, and whose Ended was not.
+	// starts has the next publications from the log and the scan, by their Index. They are checked again when they are output.
+	starts indexQueue
+	queued indexSet // The members of starts and heldStarts.
 
 	// A scan continues at nextIndex for the empty prefix, and at nextName for any other. With isScanDue another follows it.
 	isScanning, isScanDue bool
@@ -60,27 +59,41 @@ const (
 	maxStartsPerQuantum = 2 * scanQuantum
 	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
 	maxSkippedStarts = 4096
+	// skipsPerRead take as long as one readStarts.
+	skipsPerRead = 16
 )
 
 // GetPrefix returns WatcherConfig.Prefix.
 func (w *Watcher) GetPrefix() string { return w.config.Prefix }
 
 // HasStarted reports whether the Active of the publication with this Index was output, and its Ended is not queued.
-func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
+func (w *Watcher) HasStarted(index uint32) bool {
+	slot, isFound := w.announcer.findSlot(index)
+	return isFound && w.active.hasIndex(slot)
+}
+
+// CountHeldBytes estimates the memory that grows with the watcher's names and its backlog.
+func (w *Watcher) CountHeldBytes() int {
+	queueBytes := (cap(w.starts) + cap(w.heldStarts)) * indexRunBytes
+	return w.active.countBytes() + w.queued.countBytes() + queueBytes + w.group.countLogBytes(w) + w.config.Encoder.CountHeldBytes()
+}
 
 // IterateStarted yields the members of set for which HasStarted holds. It visits the smaller of the two sets.
 func (w *Watcher) IterateStarted(set *claims.PublicationSet) iter.Seq[*claims.Publication] {
 	return func(yield func(*claims.Publication) bool) {
 		if set.MaxCount <= w.active.memberCount {
 			for p := range set.IteratePublications() {
-				if w.active.hasIndex(p.Index) && !yield(p) {
+				if w.HasStarted(p.Index) && !yield(p) {
 					return
 				}
 			}
 			return
 		}
-		for index := range w.active.iterateIndexes() {
-			if p := w.announcer.table.GetPublication(index); set.HasPublication(p) && !yield(p) {
+		for slot := range w.active.iterateIndexes() {
+			if !w.announcer.isLive(slot) {
+				continue
+			}
+			if p := w.announcer.getPublication(slot); set.HasPublication(p) && !yield(p) {
 				return
 			}
 		}
@@ -97,7 +110,6 @@ func (w *Watcher) wakeReader() {
 func (w *Watcher) queueStart(index uint32) {
 	if w.queued.addIndex(index) {
 		w.starts.pushIndex(index)
-		w.wakeReader()
 	}
 }
 
@@ -112,12 +124,17 @@ func (w *Watcher) queueScanned(index uint32) {
 	}
 }
 
-func (w *Watcher) addReaders(count int) {
-	if w.announcer.readerCount == 0 {
-		w.announcer.endsDueAt = w.announcer.clock.Now + timing.FreshAge // An end can have taken the rest of its time to arrive.
+// readStarts queues the next starts of the log.
+func (w *Watcher) readStarts() {
+	a := w.announcer
+	for _, entry := range w.listUnread(logStarts, scanQuantum) {
+		if w.cursors[logStarts]++; !a.isLatestChange(entry) {
+			continue
+		}
+		if started := a.slots.GetValue(entry.slot); started.hasMoved && w.config.RepeatsStarts || !w.active.hasIndex(entry.slot) {
+			w.queueStart(started.index)
+		}
 	}
-	w.group.readerCount += count
-	w.announcer.readerCount += count
 }
 
 // AppendOutput appends whole messages until it has appended limit bytes or more. The caller
@@ -128,10 +145,22 @@ func (w *Watcher) AppendOutput(output []byte, limit int) []byte {
 	return w.AppendStarts(output, limit-len(output))
 }
 
-// AppendStarts is the second half of AppendOutput. limit must not be positive unless AppendEnds has taken all ends.
+// AppendStarts is the second half of AppendOutput. It appends nothing while HasUnreadEnds.
 func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
-	w.isAwake = true // The scan queues starts.
-	defer func() { w.isAwake = false }()
+	if w.HasUnreadEnds() {
+		return output
+	}
+	if w.isRetryDue {
+		w.starts, w.heldStarts, w.isRetryDue = append(w.starts, w.heldStarts...), nil, false
+	}
+	output = w.appendQueuedStarts(output, limit)
+	if w.isAwake = false; !w.hasUnread(logStarts) {
+		w.group.markIdle(w)
+	}
+	return output
+}
+
+func (w *Watcher) appendQueuedStarts(output []byte, limit int) []byte {
 	skippedCount := 0
 	for limit += len(output); len(output) < limit && skippedCount < maxSkippedStarts; {
 		switch {
@@ -147,6 +176,9 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 			if output = w.appendStart(output, p); len(output) == previousLength {
 				skippedCount++
 			}
+		case w.hasUnread(logStarts):
+			w.readStarts()
+			skippedCount += skipsPerRead
 		case !w.continueScan():
 			w.starts = nil
 			return output
@@ -155,13 +187,13 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 	return output
 }
 
-// HasQueuedStarts reports whether AppendStarts has work left, although it may have appended nothing.
+// HasQueuedStarts reports whether AppendOutput has work left, although it may have appended nothing.
 func (w *Watcher) HasQueuedStarts() bool {
-	return len(w.starts) > 0 || w.IsScanning() && !w.isAwaitingSort
+	return len(w.starts) > 0 || w.isRetryDue || w.hasUnread(logStarts) || w.HasUnreadEnds() || w.IsScanning() && !w.isAwaitingSort
 }
 
 // HasUnsentStarts reports whether a start or its repetition is queued or held.
-func (w *Watcher) HasUnsentStarts() bool { return w.queued.memberCount > 0 }
+func (w *Watcher) HasUnsentStarts() bool { return w.queued.memberCount > 0 || w.hasUnread(logStarts) }
 
 // IsScanning reports whether the watcher has yet to visit the table, or a part of it.
 func (w *Watcher) IsScanning() bool { return w.isScanning || w.isScanDue }
@@ -226,7 +258,11 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication) []byte {
 		w.excludeOrigin(p.GetOriginID())
 	case !w.hasPassedGate(p), a.isAwaitingRenewal(p):
 		w.holdStart(p.Index)
-	case w.active.addIndex(p.Index) || w.config.RepeatsStarts:
+	case w.config.RepeatsStarts || !w.HasStarted(p.Index):
+		slot := a.acquireSlot(p.Index)
+		if w.active.addIndex(slot) {
+			a.slots.GetValue(slot).watcherCount++
+		}
 		if suffix == "" {
 			w.ShownID = p.ID
 		}
@@ -238,7 +274,7 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication) []byte {
 		default:
 			a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
 		}
-		return w.config.Encoder.AppendStart(output, p.Index, suffix, a.hops)
+		return w.config.Encoder.AppendStart(output, slot, suffix, a.hops)
 	}
 	return output
 }

@@ -73,6 +73,7 @@ type changeCounter struct{ callCount int }
 
 func (c *changeCounter) HandleChange(*claims.Publication)         { c.callCount++ }
 func (c *changeCounter) HandleNewPublication(*claims.Publication) {}
+func (c *changeCounter) PrefetchEnds([]*claims.Publication)       {}
 func (c *changeCounter) HandleRouteChange(*claims.Publication)    {}
 
 func TestReviewReportsANameOnceForAllOfItsPublications(t *testing.T) {

@@ -77,6 +77,7 @@ func (t *Table) ApplyLiveSets() {
 	t.Leases.ApplyVersions()
 	for batch := range slices.Chunk(t.departures, 64) {
 		t.prefetchPublications(batch)
+		t.listener.PrefetchEnds(batch)
 		for _, p := range batch {
 			p.origin.endPublication(p, true)
 		}
@@ -105,7 +106,7 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 		}
 	}
 	o.scheduleSweep(now + timing.Retention)
-	if t.statistics.TombstoneCount++; t.hasExcessTombstones() {
+	if p.addToTombstones(1); t.hasExcessTombstones() {
 		o.scheduleSweep(now)
 	}
 	if p.HasSiblings() {

@@ -35,10 +35,6 @@ func (o *origin) scheduleRouteSweep(r *route, at timing.Time) {
 	o.ScheduleReview(at)
 }
 
-func (t *Table) hasExcessTombstones() bool {
-	return t.statistics.TombstoneCount > t.config.MaxBroadcasts
-}
-
 // sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
 func (o *origin) sweepPublications() {
 	t, now := o.table, o.table.clock.Now
@@ -65,7 +61,7 @@ func (o *origin) sweepPublications() {
 		if p.HasSiblings() && p.GetRun() != 0 { // A standby that moves keeps the rank of this publication.
 			expiresAt = max(expiresAt, p.GetHeardAt()+timing.Retention)
 		}
-		if (now >= expiresAt || p.IsEnded() && t.hasExcessTombstones()) && !p.IsAnnounced() && !p.isRemovalDue() {
+		if (now >= expiresAt || p.isExcessTombstone()) && !p.IsAnnounced() && !p.isRemovalDue() {
 			visitCount += countSiblings(p, 0)
 			o.freePublication(p)
 		} else {
@@ -157,7 +153,7 @@ func (o *origin) freePublication(p *Publication) {
 	}
 	p.cancelWait()
 	if p.addToUncounted(-1); p.IsEnded() {
-		t.statistics.TombstoneCount--
+		p.addToTombstones(-1)
 	} else {
 		o.detachEntry(e)
 	}

@@ -27,6 +27,8 @@ type Listener interface {
 	HandleChange(publication *Publication)
 	// HandleNewPublication is called before any other method for a publication.
 	HandleNewPublication(publication *Publication)
+	// PrefetchEnds may load what HandleChange needs for a batch of publications that are about to end.
+	PrefetchEnds(batch []*Publication)
 	// HandleRouteChange is called when the next hop of a publication changes or ends, after SetSubscribed or ReportAllRoutes.
 	HandleRouteChange(publication *Publication)
 }
@@ -40,6 +42,8 @@ type Config struct {
 	WallClockAtZero time.Time
 	// MaxBroadcasts limits the live publications, as capacity.go counts them. Zero means MaxPublications.
 	MaxBroadcasts int
+	// MaxTombstoneBytes limits the memory of the publications that have ended. Zero means no limit.
+	MaxTombstoneBytes int
 	// NoTransit restricts exports to this relay's own publications.
 	NoTransit bool
 }
@@ -74,6 +78,7 @@ type Table struct {
 	localState
 	drainState
 	changeBatch
+	tombstoneMemory
 	moveMarks       moveMarks
 	defaultSupplier defaultSupplier
 	vouchedOrigins  []*origin
@@ -144,6 +149,7 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.expireVouchedOrigins()
 	t.Leases.Tick()
 	t.advanceDrain()
+	t.limitTombstoneBytes()
 	t.compactNames(compactedNamesPerTick)
 	t.ApplyTimeouts()
 }

@@ -42,7 +42,7 @@ func TestWatcherSaysTheSameInBothVersions(t *testing.T) {
 	plain := r.AddWatcher("")
 	numbered := r.AddCustomWatcher(announce.WatcherConfig{Encoder: encoder.NewSource(""), Wake: func() {}})
 	publishers, eventCount := []*nodetest.Publisher{r.Publisher, r.AddPublisher(), r.AddPublisher()}, 0
-	for range 3000 {
+	for range 3500 {
 		name, session := fmt.Append(nil, random.IntN(12)), publishers[random.IntN(len(publishers))].Session
 		if !session.Unpublish(name) {
 			require.NoError(t, session.Publish(name, 1+random.Uint64N(2)))
@@ -68,15 +68,12 @@ func TestEndsCiteTheirStartsWhateverTheIndexes(t *testing.T) {
 	random, source := rand.New(rand.NewPCG(3, 4)), (&announceid.Encoder{Version: v1.Lite06}).NewSource("")
 	expectedIDs, startCount := map[uint32]uint64{}, uint64(0)
 	for range 20_000 {
-		index, next := random.Uint32N(1<<random.IntN(14)), random.Uint32N(1<<13)
-		id, isStarted := expectedIDs[index]
-		if _, isTaken := expectedIDs[next]; !isStarted {
+		index := random.Uint32N(1 << random.IntN(14))
+		if id, isStarted := expectedIDs[index]; !isStarted {
 			source.AppendStart(nil, index, "", []uint64{1})
 			expectedIDs[index], startCount = startCount, startCount+1
-		} else if delete(expectedIDs, index); !isTaken && random.IntN(4) == 0 {
-			source.MoveIndex(index, next)
-			expectedIDs[next] = id
 		} else {
+			delete(expectedIDs, index)
 			require.Equal(t, v1.AppendAnnounceEnd(nil, id), source.AppendEnd(nil, index, "", nil))
 		}
 	}

@@ -22,14 +22,14 @@ type Encoder struct {
 
 	startCount uint64
 	hasOK      bool
-	idTable
 }
 
-// idTable has the IDs of the live starts, by publication index.
+// idTable has the IDs of the live starts, by the index of announce.Encoder.
 type idTable struct {
 	// A page has an ID plus 1, or 0 if that is in sparseIDs.
 	pages     []*[pageLength]uint32
 	sparseIDs map[uint32]uint64
+	pageCount int // Those that are not nil.
 }
 
 // PrependOK adds ANNOUNCE_OK to the first output that has a start or completes the initial table, and counts the starts
@@ -61,6 +61,7 @@ func (e *idTable) setID(index uint32, id uint64) {
 	}
 	if e.pages[pageIndex] == nil {
 		e.pages[pageIndex] = new([pageLength]uint32)
+		e.pageCount++
 	}
 	e.pages[pageIndex][index%pageLength] = uint32(id) + 1
 }
@@ -78,18 +79,17 @@ func (e *idTable) takeID(index uint32) uint64 {
 	return id
 }
 
-// MoveIndex implements announce.Encoder.
-func (e *idTable) MoveIndex(previous, next uint32) { e.setID(next, e.takeID(previous)) }
+// CountHeldBytes implements announce.Encoder.
+func (e *idTable) CountHeldBytes() int { return 8*cap(e.pages) + 4*pageLength*e.pageCount }
 
 // NewSource returns the encoder of one of the stream's watchers, whose prefixes are disjoint. suffixPrefix is its prefix relative to the requested one.
 func (e *Encoder) NewSource(suffixPrefix string) announce.Encoder {
 	if e.Version == v1.Lite05 {
 		return namedSource{announce.V1Encoder{SuffixPrefix: suffixPrefix}}
 	}
-	return numberedSource{e, suffixPrefix}
+	return &numberedSource{stream: e, suffixPrefix: suffixPrefix}
 }
 
-// namedSource has no state, so watchers share its ends.
 type namedSource struct{ announce.V1Encoder }
 
 // AppendStart omits the last hop, which is that of ANNOUNCE_OK.
@@ -98,20 +98,17 @@ func (s namedSource) AppendStart(output []byte, index uint32, suffix string, hop
 }
 
 type numberedSource struct {
+	idTable
 	stream       *Encoder
 	suffixPrefix string
 }
 
-func (s numberedSource) AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte {
-	s.stream.setID(index, s.stream.startCount)
+func (s *numberedSource) AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte {
+	s.setID(index, s.stream.startCount)
 	s.stream.startCount++
 	return v1.AppendAnnounceStart(output, v1.JoinPath(s.suffixPrefix, suffix), hops[:len(hops)-1])
 }
 
-func (s numberedSource) AppendEnd(output []byte, index uint32, _ string, _ []uint64) []byte {
-	return v1.AppendAnnounceEnd(output, s.stream.takeID(index))
-}
-
-func (s numberedSource) MoveIndex(previous, next uint32) {
-	s.stream.MoveIndex(previous, next)
+func (s *numberedSource) AppendEnd(output []byte, index uint32, _ string, _ []uint64) []byte {
+	return v1.AppendAnnounceEnd(output, s.takeID(index))
 }
