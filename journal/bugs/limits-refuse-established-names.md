@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| In a full table, a drain ended a name with a standby for good. | Only the second publication of a name was exempt, and the standby had that exemption. | The second publication of each publisher is exempt too. A third is not, so a tenant holds at most twice its share. | `TestNameWithAStandbyMovesInAFullTable`, `TestEachPublisherOfANameCanMoveOnceInAFullTable` |
+| In a full table, a drain ended a name with a standby for good. | Only the second publication of a name was exempt, and the standby had that exemption. | The second and third publications of each publisher are exempt too. A later model tester showed the need for the third, with two drains 1.5 s apart. | `TestNameWithAStandbyMovesInAFullTable`, `TestEachPublisherOfANameCanMoveTwiceInAFullTable` |
 | A restarted origin refused 3,750 of 30,000 returning names with `table-share`. | It lacks its predecessor's claims, so the names looked new. | The predecessor's live set says how many there were. Up to that count, a start is treated as a move. | `TestRestartedOriginAdmitsAsManyNamesAsItsPreviousProcess` |
 | A drain of 47 MiB of one credential's names restarted 5,200. | The credential had one session's burst of bytes. | That burst applies to new names. Moves have one of all that the credential may hold. | `TestMoveOfAllThatACredentialMayHoldDoesNotWait` |
 | A publisher that was killed and started again got HTTP 503. | Its dead session counted, and the limits on sessions checked no predecessor. | They check the credential's sessions, once for all concurrent arrivals. | `TestOnlyLiveSessionsCountAgainstALimitOnSessions` |

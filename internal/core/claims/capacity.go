@@ -10,12 +10,14 @@ import (
 )
 
 // Config.MaxBroadcasts must not refuse a publisher that moves to another relay after a drain or a crash. It therefore
-// counts no publication that has expired. It also exempts the second one of each publisher of a name, and the second of the name's others.
+// counts no publication that has expired. It also exempts those that a publisher of a name adds by its moves, and the second of the name's others.
 
 const (
 	// maxRecordFactor times Config.MaxBroadcasts bounds the publications that have not ended, counted or not.
 	maxRecordFactor = 4
 	maxSiblings     = 1024
+	// maxExemptMoves fit into a lease, for which a drained origin's publications stay live. With more, one credential could exhaust maxRecordFactor.
+	maxExemptMoves = 2
 )
 
 // IsFull reports whether a publication of a new name would be refused.
@@ -68,7 +70,8 @@ type exemptionCounter struct {
 func (c *exemptionCounter) addPublication(run publisher.Run) bool {
 	if run != 0 {
 		run = run.GetPublisher()
-		if c.countsByPublisher[run]++; c.countsByPublisher[run] == 2 {
+		moveCount := c.countsByPublisher[run]
+		if c.countsByPublisher[run]++; 0 < moveCount && moveCount <= maxExemptMoves {
 			return true
 		}
 	}

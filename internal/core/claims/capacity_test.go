@@ -89,22 +89,24 @@ func TestReviewReportsANameOnceForAllOfItsPublications(t *testing.T) {
 	require.Equal(t, len(names), counter.callCount)
 }
 
-func TestEachPublisherOfANameCanMoveOnceInAFullTable(t *testing.T) {
+func TestEachPublisherOfANameCanMoveTwiceInAFullTable(t *testing.T) {
 	for _, publisherCount := range []uint64{1, 2, 3, 20} {
 		m, config := nodetest.NewMesh(t, 0), node.Config{MaxBroadcasts: 100}
 		first, second := m.AddRelay(config), m.AddRelay(config)
 		m.AddLink(0, 1, false)
+		m.AdvanceTime(timing.Lease)
 		publishAll := func(r *nodetest.Relay) (publishers []*nodetest.Publisher) {
 			for index := range publisherCount {
 				publishers = append(publishers, r.AddAuthenticatedPublisher("tenant", index+1))
 				publishers[index].Publish("x")
+				m.AdvanceTime(2 * time.Second) // A standby that cannot keep its rank gives the winner a further publication.
 			}
-			m.AdvanceTime(2 * time.Second)
 			return publishers
 		}
 		previous := publishAll(first)
 		first.Publish(nodetest.GenerateNames(0, first.Table.CountFreeCapacity())...)
 		m.AdvanceTime(time.Second)
+		previous = append(previous, publishAll(second)...)
 		publishAll(second)
 		if publisherCount > 1 {
 			require.ErrorIs(t, second.AddAuthenticatedPublisher("tenant", 1).Session.Publish([]byte("x"), 1), claims.ErrTableFull)
