@@ -83,13 +83,17 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 	return true
 }
 
-// mayBeReturningStandbyLocked reports whether next must wait until the entry of a lost session has expired. A relay
-// that has just restarted announces a standby that returns to it, until it has the publication of the winner.
+// mayBeReturningStandbyLocked reports whether next must wait until the entry of an earlier session has ended or expired. A relay announces
+// an older publisher until it has applied the takeover, and after a restart a standby that returns to it until it has the winner's publication.
 func (v *view) mayBeReturningStandbyLocked(name string, next entry) bool {
 	current, isShown := v.entries[name]
 	hasRuns := isShown && current.run != 0 && next.run != 0 && next.source.leases != nil
-	mayBeStandby := next.run.IsUnranked() || next.publicationID < current.publicationID // The relay may have restored its rank.
-	if !hasRuns || !mayBeStandby || current.isSameBroadcast(next) || current.source.session.Context().Err() == nil {
+	switch {
+	case !hasRuns || current.isSameBroadcast(next) || current.source.session == next.source.session:
+		return false
+	case next.publicationID < current.publicationID:
+		return true
+	case !next.run.IsUnranked() || current.source.session.Context().Err() == nil:
 		return false
 	}
 	// A new publisher is unranked too, so only a relay that has returned counts: the winner's origin, or the client's own.

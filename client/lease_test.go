@@ -241,3 +241,26 @@ func TestWatchWaitsForTheWinnerAfterARestartedRelayHasRestoredTheRankOfAStandby(
 		assert.Equal(t, []Event{{"live", true, secondID}}, events.takeItems())
 	})
 }
+
+func TestWatchKeepsTheWinnerWhileItsNextRelayLacksTheTakeover(t *testing.T) {
+	for hasWinnerLeft, expected := range map[bool][]Event{false: nil, true: {{"live", false, secondID}, {"live", true, firstID}}} {
+		runWithProtocol(t, transport.ProtocolClient, func(t *testing.T, relay *scriptedRelay) {
+			events := relay.startWatch("")
+			previousStream, previous := relay.acceptLeasedStream(time.Time{}), *relay
+			relay.send(previousStream, encodeRunActive(secondID, unrankedRun))
+			require.Len(t, events.takeItems(), 1)
+			relay.start()
+			previous.sendGoaway()
+			stream := relay.acceptLeasedStream(time.Time{})
+			relay.send(stream, encodeRunActive(firstID, otherUnrankedRun))
+			advanceTime(time.Second)
+			if hasWinnerLeft {
+				relay.send(previousStream, encodeEnded("live", secondID))
+			} else {
+				relay.send(stream, encodeEnded("live"), encodeRunActive(secondID, unrankedRun))
+			}
+			advanceTime(time.Second)
+			assert.Equal(t, expected, events.takeItems())
+		})
+	}
+}
