@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,5 +25,22 @@ func MoveHeap() {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
 		}
+	}
+}
+
+// isDisabledByParent reports whether the process has inherited PR_SET_THP_DISABLE.
+var isDisabledByParent = sync.OnceValue(func() bool {
+	value, err := unix.PrctlRetInt(unix.PR_GET_THP_DISABLE, 0, 0, 0, 0)
+	return err != nil || value != 0
+})
+
+// SetSuspended sets whether fresh memory gets small pages. The process keeps the huge pages that it has.
+func SetSuspended(isSuspended bool) {
+	var value uintptr
+	if isSuspended {
+		value = 1
+	}
+	if !isDisabledByParent() {
+		_ = unix.Prctl(unix.PR_SET_THP_DISABLE, value, 0, 0, 0)
 	}
 }

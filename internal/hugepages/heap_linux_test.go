@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // measureAdvisedKiB sums the mappings that have MADV_HUGEPAGE.
@@ -37,4 +38,16 @@ func TestHeapIsReservedOnlyUnderALargeLimitAndIsNotResident(t *testing.T) {
 	sizeKiB, residentKiB := measureAdvisedKiB(t)
 	require.GreaterOrEqual(t, sizeKiB, reservedBytes>>10)
 	require.Less(t, residentKiB, reservedBytes>>11)
+}
+
+func TestSuspensionOfHugePagesIsReversible(t *testing.T) {
+	if isDisabledByParent() {
+		t.Skip("the process may not use transparent huge pages")
+	}
+	for _, isSuspended := range []bool{true, false} {
+		SetSuspended(isSuspended)
+		value, err := unix.PrctlRetInt(unix.PR_GET_THP_DISABLE, 0, 0, 0, 0)
+		require.NoError(t, err)
+		require.Equal(t, isSuspended, value != 0)
+	}
 }
