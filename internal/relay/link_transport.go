@@ -47,7 +47,6 @@ func (t *linkTransport) DiscardAnnounce(byteCount int) {
 	if byteCount > 0 {
 		t.announceInput.Discard(byteCount)
 		t.peer.relay.tickBytes += byteCount
-		t.peer.relay.announceInputBytes += uint64(byteCount)
 	}
 }
 

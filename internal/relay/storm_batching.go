@@ -33,7 +33,7 @@ func (d *stormDetector) recordWork(now timing.Time, workCount uint64) (duration 
 // and returns the time of the next round: dueAt, or the batch that follows it. A tick is never postponed.
 func (r *Relay) batchRoundsLocked(now, dueAt timing.Time) timing.Time {
 	statistics := r.node.Announcer.GetStatistics()
-	workCount := statistics.StartCount + statistics.CleanEndCount + statistics.FaultEndCount + r.announceInputBytes/claimBytes
+	workCount := statistics.StartCount + statistics.CountEnds() + r.node.CountAnnounceInputBytes()/claimBytes
 	r.postponedUntil = 0
 	duration := r.storm.recordWork(now, workCount)
 	if duration == 0 {

@@ -87,8 +87,8 @@ func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
 		if m.AdvanceTime(nodetest.Step); standby.GetLeaseExpiry() <= m.Now+horizon {
 			nearCount++
 		}
-		hasLateStamp, _ := edge.Table.FindExpiries(m.Now + horizon)
-		require.False(t, hasLateStamp)
+		lateCount, _ := edge.Table.FindExpiries(m.Now + horizon)
+		require.Zero(t, lateCount)
 	}
 	require.Positive(t, nearCount)
 }
@@ -99,27 +99,28 @@ func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 		lateness     time.Duration
 		lateDuration time.Duration // From the start of the partition.
 		isSaturated  bool
+		hasPath      bool // Overload has extended the timeouts of the links that are cut.
 		isPaused     bool
 	}{
-		{50 * time.Millisecond, 2250 * time.Millisecond, true, true},
-		{50 * time.Millisecond, 2250 * time.Millisecond, false, false},
-		{50 * time.Millisecond, 0, true, false},
-		{0, 2250 * time.Millisecond, true, false},
+		{50 * time.Millisecond, 2250 * time.Millisecond, true, false, true},
+		{50 * time.Millisecond, 2250 * time.Millisecond, false, false, false},
+		{50 * time.Millisecond, 0, true, false, false},
+		{0, 2250 * time.Millisecond, true, false, false},
+		{50 * time.Millisecond, 2250 * time.Millisecond, true, true, true},
+		{50 * time.Millisecond, 2250 * time.Millisecond, false, true, false},
 	} {
 		m := nodetest.NewMesh(t, 0)
 		for range 3 {
-			callCount := 0 // The first result covers the load before the partition.
-			m.AddRelay(node.Config{MeasureSaturation: func() bool {
-				callCount++
-				return test.isSaturated || callCount == 1
-			}})
+			m.AddRelay(node.Config{IsHostSaturated: func() bool { return test.isSaturated }})
 		}
 		origin, lost, edge := m.Relays[0], m.Relays[1], m.Relays[2]
 		m.AddLink(0, 2, true)
-		m.AddLink(1, 2, true)
+		output := m.AddLink(1, 2, true)
 		lost.Publish(nodetest.GenerateNames(0, nameCount)...)
 		runLateTicks(m, test.lateness, time.Second)
-		lost.GetEndpoint(edge).Disconnect()
+		if output.DropsStamps = true; !test.hasPath {
+			output.Disconnect()
+		}
 		runLateTicks(m, test.lateness, test.lateDuration)
 		m.AdvanceTime(timing.FreshAge - test.lateDuration)
 		origin.Publish(nodetest.GenerateNames(nameCount, startCount)...)
@@ -134,13 +135,13 @@ func TestPauseBeforeAPartitionExpiresNeedsASaturatedHost(t *testing.T) {
 func TestLateRelaySlowsBulkWorkBesideAStarvedPeer(t *testing.T) {
 	for _, test := range []struct{ isPeerOverloaded, isSaturated bool }{{true, true}, {false, true}, {true, false}} {
 		m := nodetest.NewMesh(t, 2)
-		m.AddRelay(node.Config{MeasureSaturation: func() bool { return test.isSaturated }})
+		m.AddRelay(node.Config{IsHostSaturated: func() bool { return test.isSaturated }})
 		m.AddLink(0, 2, true)
 		output := m.AddLink(1, 2, true)
 		output.EditFrame = func(frame *control.Frame) { frame.IsOverloaded = test.isPeerOverloaded }
 		runLateTicks(m, 40*time.Millisecond, 2*time.Second)
 		output.IsCut = true
-		runLateTicks(m, 40*time.Millisecond, 4*timing.Tick) // Three to miss a heartbeat, and one to measure the saturation.
+		runLateTicks(m, 40*time.Millisecond, 3*timing.Tick) // It misses a heartbeat.
 		nameCount := measureLateTransfer(m)
 		require.Equal(t, test.isPeerOverloaded && test.isSaturated, nameCount < maxSlowedNameCount, "%+v: %d names", test, nameCount)
 	}

@@ -29,6 +29,8 @@ type Endpoint struct {
 	ReadBytesPerSecond int
 	// DiscardsOutput leaves the remote side with only the input that a test gives it.
 	DiscardsOutput bool
+	// DropsStamps leaves the link working, as if the origins behind it were lost and it had not noticed.
+	DropsStamps bool
 	// SentBytes counts all output.
 	SentBytes int
 	// OnAnnounce, if not nil, is called with the announce output.
@@ -199,10 +201,16 @@ func (e *Endpoint) Close(cause error) {
 func (*Endpoint) SetRoutine(bool)                       {}
 func (*Endpoint) GetInputWait() time.Duration           { return 0 }
 func (*Endpoint) CancelMessages()                       {}
-func (e *Endpoint) SendMessage(data []byte)             { e.sendPacket((*Endpoint).ReceiveMessage, data) }
 func (e *Endpoint) PeekControl() []byte                 { return e.controlInput }
 func (e *Endpoint) DiscardControl(byteCount int)        { e.controlInput = e.controlInput[byteCount:] }
 func (e *Endpoint) GetReceivedAnnounceBytes() uint64    { return e.receivedAnnounceBytes }
 func (e *Endpoint) GetAnnounceCredit() int              { return e.creditBytes }
 func (e *Endpoint) GetLastAcknowledgement() timing.Time { return e.acknowledgedAt }
 func (e *Endpoint) GetMinRoundTrip() time.Duration      { return e.Delay + e.Remote.Delay }
+
+// SendMessage implements link.Transport.
+func (e *Endpoint) SendMessage(data []byte) {
+	if !e.DropsStamps {
+		e.sendPacket((*Endpoint).ReceiveMessage, data)
+	}
+}
