@@ -16,6 +16,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [How links come up](link-start.md)
 - [Rules that the simulation added to the new core](mixed-mesh-rules.md)
 - [Proxy sets at the border of an external relay](proxy-sets.md)
+- [What a border tells an external relay](border-announcements.md)
 - [External relays](external-relays.md)
 - [Growth, restarts and bytes per end](growth.md)
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/border"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -59,6 +60,11 @@ func (l *Link) WatchRestart(name string) (generation context.Context) {
 // GetEndAgeLocked reports whether the external relay has ended a foreign publication, and a lower bound of the time since then.
 func (l *Link) GetEndAgeLocked(name string, publication uint64) (age time.Duration, hasEnded bool) {
 	return l.border.GetEndAge(name, publication)
+}
+
+// FindExportedStandbyLocked returns the standby that is announced to the external relay under name, or nil.
+func (l *Link) FindExportedStandbyLocked(name string) *claims.Publication {
+	return l.border.FindExportedStandby(name)
 }
 
 // IsExportSuperseded reports whether the external relay has yet to be told that name shows another publication.

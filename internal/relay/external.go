@@ -16,6 +16,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/border"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/external"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/media/litedriver"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -66,7 +68,7 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 		peerName:       session.GetPeerName(),
 		pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),
 	}}
-	p.media = r.media.attachLiteSession(session, nil, litedriver.Config{Config: lite.Config{Remote: lite.RemoteExternal}, ExternalLink: p})
+	p.media = r.media.findHub(nil).attachSession(session, nil, p.createAdapter)
 	defer time.AfterFunc(commitTimeout, func() {
 		if p.link.Load() == nil {
 			session.Close(transport.CodeTimeout, "the dialer requested no announcements")
@@ -75,6 +77,45 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 	go r.enforcePeerCertificates(session)
 	go p.acceptReceiveStreams(p)
 	p.acceptStreams(p, nil)
+}
+
+func (p *externalPeer) createAdapter(s *mediaSession, attached *driver.Session) neighborProtocol {
+	config := litedriver.Config{Config: lite.Config{Remote: lite.RemoteExternal}, ExternalLink: p}
+	s.configureAdapter(nil, &config.Config)
+	config.Directory = externalDirectory{config.Directory, p}
+	return litedriver.New(s.hub.adapter, attached, config)
+}
+
+// externalDirectory serves an external relay a standby that it has been offered in place of the announced publication.
+type externalDirectory struct {
+	lite.Directory
+	peer *externalPeer
+}
+
+func (d externalDirectory) findStandby(name string) (standby lite.Served) {
+	d.peer.relay.lockAndAdvance()
+	defer d.peer.relay.mutex.Unlock()
+	if link := d.peer.link.Load(); link != nil {
+		if p := link.FindExportedStandbyLocked(name); p != nil {
+			return lite.Served{Publication: media.Publication{ID: p.ID, Origin: p.GetOriginID()}, Run: p.GetRun()}
+		}
+	}
+	return lite.Served{}
+}
+
+func (d externalDirectory) FindServed(name string) lite.Served {
+	if standby := d.findStandby(name); standby.Publication.ID != 0 {
+		return standby
+	}
+	return d.Directory.FindServed(name)
+}
+
+func (d externalDirectory) FindPublication(name string, id uint64) (media.Publication, lite.State) {
+	publication, state := d.Directory.FindPublication(name, id)
+	if state == lite.StateHidden && d.findStandby(name).Publication.ID == id {
+		state = lite.StateAnnounced
+	}
+	return publication, state
 }
 
 func (p *externalPeer) handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest) {

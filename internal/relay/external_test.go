@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
@@ -160,6 +161,43 @@ func TestExternalRelayMayChangeItsPublisherWithoutAnAnnouncement(t *testing.T) {
 	})
 }
 
+// acceptGroup returns the relay's next group stream, after its header.
+func (e *scriptedExternal) acceptGroup() transport.ReceiveStream {
+	group, err := e.session.AcceptReceiveStream(e.t.Context())
+	require.NoError(e.t, err)
+	require.NoError(e.t, group.SetReadDeadline(time.Now().Add(waitTimeout)))
+	_, err = v1.ReadVarint(group)
+	require.NoError(e.t, err)
+	_, err = v1.ReadMessage(group, v1.ParseGroup)
+	require.NoError(e.t, err)
+	return group
+}
+
+func TestBorderWithoutTransitAnnouncesAndServesItsStandby(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		primary := startRelay(t, "primary")
+		border := startRelay(t, "a", withPolicy(config.Policy{NoTransit: true}), func(options *relay.Options) { options.Settings.ExternalPeers = []string{"external"} })
+		linkPath(t, primary, border)
+		observer := border.observeAll()
+		border.publishNames("standby", "x")
+		observer.waitForEvents("x", active)
+		standbyID := border.getRoute("x").Selected.PublicationID
+		time.Sleep(time.Second)
+		primary.publishNames("primary", "x")
+		observer.waitForEvents("x", active, ended, active)
+
+		e := linkExternal(t, border)
+		message, err := v1.ReadMessage(e.input, v1.ParseAnnounce)
+		require.NoError(t, err)
+		assert.Equal(t, []uint64{standbyID, meshMarker, identity.DeriveRelayID("a")}, message.Hops)
+		openScriptedStream(t, e.session, v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{Broadcast: "x", Track: "video"}))
+		payload, err := v1.ReadFrame(e.acceptGroup(), 512)
+		require.NoError(t, err)
+		assert.Contains(t, string(payload), "standby")
+		border.subscribeVideo("x").waitForFrames("primary")
+	})
+}
+
 func TestRelayAnswersProofTrackUntilThePublisherLeaves(t *testing.T) {
 	virtualnet.RunTest(t, func(t *testing.T) {
 		r := startRelayWithExternalPeer(t)
@@ -172,13 +210,7 @@ func TestRelayAnswersProofTrackUntilThePublisherLeaves(t *testing.T) {
 		assert.Equal(t, describeReset(transport.CodeNotFound), e.subscribeProofTrack(publication+1, 5).readError())
 		assert.Equal(t, describeReset(transport.CodeNotFound), e.subscribeProofTrack(publication, relayID).readError())
 		e.subscribeProofTrack(publication, 5)
-		group, err := e.session.AcceptReceiveStream(t.Context())
-		require.NoError(t, err)
-		require.NoError(t, group.SetReadDeadline(time.Now().Add(waitTimeout)))
-		_, err = v1.ReadVarint(group)
-		require.NoError(t, err)
-		_, err = v1.ReadMessage(group, v1.ParseGroup)
-		require.NoError(t, err)
+		group := e.acceptGroup()
 		payload, err := v1.ReadFrame(group, 512)
 		require.NoError(t, err)
 		assert.Equal(t, v1.AppendVarint(nil, relayID), payload[len(payload)-8:])

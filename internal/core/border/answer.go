@@ -45,6 +45,7 @@ type listingChange struct {
 // HandleSubscribe returns the answer to a subscription to a track under v1.ReservedPrefix, or nil if it must be refused.
 // wake asks for a call of Answer.AppendFrame. The caller must call Answer.Close.
 func (l *Link) HandleSubscribe(subscription v1.Subscribe, wake func()) *Answer {
+	l.applyShortestTrack(subscription)
 	a := &Answer{link: l, carrier: l.broadcastsByName[subscription.Broadcast], subscribedAt: l.table.GetTime(), wake: wake}
 	var publication uint64
 	_, err := fmt.Sscanf(subscription.Track, trackFormat, &publication, &a.requesterID, new(uint64))
@@ -93,7 +94,7 @@ func (l *Link) queueReports(b *broadcast, kind reportKind) {
 		a.queueChange(&b.listing, kind)
 	}
 	for _, a := range b.listing.tracks {
-		if kind == reportEnded && a.endDeadline == 0 && b.listing.publication == b.exported {
+		if kind == reportEnded && a.endDeadline == 0 && b.listing.publication == b.export.publication {
 			a.endDeadline = l.table.GetTime() + EndDeliveryTimeout
 		}
 		a.wake()

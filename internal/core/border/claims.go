@@ -41,11 +41,12 @@ func newClaimState() claimState {
 
 func (c *claim) isRemoved() bool { return c.broadcast.claim != c }
 
-// refreshClaim keeps a claim unless the table has an equal or better route over another link.
+// refreshClaim keeps a claim unless the table has an equal or better route over another link. It also verifies a route for which this relay withholds its own.
 func (l *Link) refreshClaim(b *broadcast) {
 	record := l.findRecord(b.name, b.hint.publication)
 	b.hasPublisherLeft = record != nil && record.IsEnded()
-	isNeeded := b.hint.publication != 0 && (record == nil || l.peer.IsClaimUseful(record, len(b.hint.relays)))
+	isNeeded := b.hint.publication != 0 && (record == nil || l.peer.IsClaimUseful(record, len(b.hint.relays)) ||
+		b.hint.isFromMesh() && l.hasBetterRoute(b, record))
 	if c := b.claim; c != nil && (!isNeeded || c.publication != b.hint.publication) {
 		l.withdrawClaim(c)
 		l.setResponder(c, 0)

@@ -39,6 +39,9 @@ func (l *Link) setHint(b *broadcast, route announcement) {
 	if route.firstHop == previous.firstHop && isLaterGeneration(route.publication, previous.publication) && l.config.OnRestart != nil {
 		l.config.OnRestart(b.name, now-b.hintedAt)
 	}
+	if route.firstHop == b.endedHint.firstHop {
+		b.returnedAt = now
+	}
 	if b.hint, b.hintedAt = route, now; !route.isFromMesh() && isSamePublisher(route.firstHop, b.endedHint.publication) {
 		b.endedHint = announcement{}
 	}

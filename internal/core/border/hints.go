@@ -11,8 +11,9 @@ type hintState struct {
 	// hint is the external relay's route. Its publication is 0 if there is none.
 	hint announcement
 	// endedHint is the last hint of foreign origin that has ended, for as long as the table has a generation of its publication.
-	endedHint announcement
-	endedAt   timing.Time
+	endedHint  announcement
+	endedAt    timing.Time
+	returnedAt timing.Time // When the publisher of an endedHint last returned with the same hop ID, or 0.
 	// displacedHint is the foreign route that a route from the mesh has replaced, or nil. After an end, those are the last to go.
 	displacedHint *announcement
 	displacedAt   timing.Time
@@ -78,6 +79,9 @@ func (l *Link) removeHint(b *broadcast, hasEnded bool) {
 // replaceHint applies the answer of q that differs from the hint.
 func (l *Link) replaceHint(b *broadcast, route announcement, q *Query) {
 	former, now := b.hint, l.table.GetTime()
+	if p := l.publishersByKey[former.getPublisherKey()]; p != nil && p.name == b.name {
+		p.pending = nil // Those probes may have taken the new route.
+	}
 	switch l.setHint(b, route); {
 	case route.isFromMesh() && !former.isFromMesh():
 		b.displacedHint, b.displacedAt = &former, now

@@ -76,6 +76,8 @@ type Link struct {
 	nextTickAt     timing.Time
 	nextSweepAt    timing.Time
 	statistics     Statistics
+	// shortestRequests is keyed by origin ID.
+	shortestRequests map[uint64]*shortestRequest
 
 	claimState
 	queryState
@@ -89,12 +91,9 @@ type broadcast struct {
 	name string
 	hintState
 	// claim is nil unless the table needs the hint.
-	claim *claim
-	// exported is the publication that is announced to the external relay, or 0.
-	exported uint64
-	// wasImported is set if the last route of the announced publication came directly from an external relay.
-	wasImported bool
-	listing     listing
+	claim   *claim
+	export  export
+	listing listing
 }
 
 // request is a stream that the link has opened.
@@ -115,7 +114,8 @@ func (r *request) closeStream() {
 func New(config Config) *Link {
 	l := &Link{
 		config: config, table: config.Table, peer: config.Table.AddExternalPeer(config.Peer), broadcastsByName: map[string]*broadcast{},
-		claimState: newClaimState(), queryState: newQueryState(), probeState: newProbeState(), exportState: newExportState(),
+		shortestRequests: map[uint64]*shortestRequest{},
+		claimState:       newClaimState(), queryState: newQueryState(), probeState: newProbeState(), exportState: newExportState(),
 	}
 	for index := range l.table.GetIndexLimit() {
 		if p := l.table.GetPublication(index); p != nil {
@@ -172,11 +172,12 @@ func (l *Link) Run() {
 	}
 	if now >= l.nextTickAt {
 		l.nextTickAt = getNextPoll(now, timing.Tick)
+		l.reviewLostRoutes()
 		l.expireClaims()
 		l.expireRequests()
 		l.sendProbes()
 		l.elicitAcknowledgement()
-		l.repeatClaims(l.peer.DiscardOutput())
+		l.applyDistances()
 	}
 	l.sendQueries()
 	l.reviewResponders()
@@ -241,15 +242,13 @@ func (l *Link) getBroadcast(name string) *broadcast {
 // refreshBroadcast brings everything that concerns one name in line with the table.
 func (l *Link) refreshBroadcast(b *broadcast) {
 	l.refreshClaim(b)
-	announced := l.config.Announcer.FindAnnounced([]byte(b.name))
-	if l.refreshListing(b, announced); announced != nil && announced.IsRouted() {
-		b.wasImported = announced.HasExternalNextHop()
-	}
-	switch {
-	case l.getExport(b, announced) != b.exported:
+	offered := l.findOffered(b)
+	l.refreshListing(b, offered)
+	switch _, isExportDue := l.refreshExport(b, offered); {
+	case isExportDue:
 		l.dueExports.addMember(b)
 		l.config.Transport.WakeExports()
-	case announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.listing.tracks) == 0 && !l.hasEndedGeneration(b):
+	case offered == nil && b.export.publication == 0 && b.hint.publication == 0 && len(b.listing.tracks) == 0 && !l.hasEndedGeneration(b):
 		delete(l.broadcastsByName, b.name)
 		l.broadcasts.removeMember(b)
 		l.dueBroadcasts.removeMember(b)

@@ -52,28 +52,28 @@ type exportState struct {
 
 func newExportState() exportState { return exportState{chainsByKey: map[chain.Key]*listedChain{}} }
 
-// refreshListing takes the announced record of b, or nil.
-func (l *Link) refreshListing(b *broadcast, announced *claims.Publication) {
+// refreshListing takes the result of findOffered.
+func (l *Link) refreshListing(b *broadcast, offered *claims.Publication) {
 	listed := &b.listing
-	if listed.publication != 0 && (announced == nil || announced.ID != listed.publication) {
+	if listed.publication != 0 && (offered == nil || offered.ID != listed.publication) {
 		l.setListedChain(b, nil)
 		if previous := l.findRecord(b.name, listed.publication); previous != nil && previous.IsEnded() {
 			l.queueReports(b, reportEnded)
 		}
 		listed.publication = 0
 	}
-	if listed.record = announced; announced == nil {
+	if listed.record = offered; offered == nil {
 		return
 	}
 	if listed.publication == 0 {
-		listed.publication, listed.key = announced.ID, claims.ComputePublicationKey(b.name, announced.ID)
+		listed.publication, listed.key = offered.ID, claims.ComputePublicationKey(b.name, offered.ID)
 	}
-	if !l.isExportable(announced) {
+	if !l.isExportable(offered) {
 		l.setListedChain(b, nil)
 		return
 	}
 	// A publication that lags far behind counts as lost, so that it cannot expire the leases of the others.
-	c, heardAt := l.getListedChain(announced.GetChain()), announced.GetHeardAt()
+	c, heardAt := l.getListedChain(offered.GetChain()), offered.GetHeardAt()
 	if c.newestAt = max(c.newestAt, heardAt); c.newestAt-heardAt > evidenceTimeout {
 		l.setListedChain(b, nil)
 		return
@@ -141,10 +141,16 @@ func (l *Link) reviewListings() {
 	}
 }
 
+// hasListedRecord reports whether b is listed on a chain, and its record still is that live publication. The table reports no end of a standby.
+func (b *broadcast) hasListedRecord() bool {
+	listed := &b.listing
+	return listed.chain != nil && listed.record.ID == listed.publication && listed.record.GetName() == b.name && !listed.record.IsEnded()
+}
+
 // scanListing is refreshListing for a name whose route has not changed. It spares most names the lookup in the table.
 func (l *Link) scanListing(b *broadcast) {
 	listed := &b.listing
-	if c := listed.chain; c != nil && listed.record.ID == listed.publication && listed.record.GetName() == b.name {
+	if c := listed.chain; b.hasListedRecord() {
 		if heardAt := listed.record.GetHeardAt(); c.newestAt-heardAt <= evidenceTimeout {
 			if c.scannedAt == timing.Infinity && l.table.GetTime()-heardAt > timing.UrgentStampAge {
 				listed.record.RequestEvidence(l.table.GetTime()) // The requests of the relays behind the external relay do not arrive.
@@ -154,6 +160,6 @@ func (l *Link) scanListing(b *broadcast) {
 		}
 	}
 	if listed.publication != 0 {
-		l.refreshListing(b, l.config.Announcer.FindAnnounced([]byte(b.name)))
+		l.refreshListing(b, l.findOffered(b))
 	}
 }

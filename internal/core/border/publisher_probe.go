@@ -18,6 +18,8 @@ const (
 	// maxShortIdleTimeout and one keep-alive interval admit then expires within 5 s of the publisher's last packet.
 	confirmationAge     = 1350 * time.Millisecond
 	maxShortIdleTimeout = 1500 * time.Millisecond
+	// maxEndDelay is how much longer than a further external relay the neighbor may offer a route. moq-relay holds a change for 300 ms.
+	maxEndDelay = 500 * time.Millisecond
 
 	// A publisher is probed at an interval of probeIntervalPerPublisher for each one on the link, within these bounds. moq-relay logs each probe.
 	minProbeInterval          = 2 * timing.Tick
@@ -33,13 +35,13 @@ const (
 	pathProbed
 )
 
-// Probe is a subscription whose end shows that a foreign publisher is alive.
+// Probe is a subscription that is meant to be refused. Its end shows that a foreign publisher is alive.
 type Probe struct {
 	Request v1.Subscribe
 
 	request
 	link               *Link
-	publisher          *foreignPublisher
+	publisher          *foreignPublisher // Nil for a request for fewest hops.
 	sentAt, answeredAt timing.Time
 	wasForwarded       bool
 }
@@ -55,6 +57,7 @@ type foreignPublisher struct {
 	// query shows the route. It then sets answeredAt, and heardAt too if the probe is known to have reached the publisher.
 	pending             []*Probe // Oldest first.
 	answeredAt, heardAt timing.Time
+	previousAnsweredAt  timing.Time
 }
 
 type publisherKey struct {
@@ -88,7 +91,7 @@ func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 				l.withdrawClaim(b.claim)
 				return
 			}
-			heardAt = min(heardAt, p.answeredAt-l.config.RoundTrip/2)
+			heardAt = min(heardAt, p.dateAnswers(b.hint, queriedAt)-l.config.RoundTrip/2)
 		}
 		if queriedAt-p.heardAt < timing.Lease {
 			heardAt, path = max(heardAt, min(p.heardAt, queriedAt)), pathProbed
@@ -100,19 +103,39 @@ func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 func (p *foreignPublisher) confirmAnswer(route announcement, maxAnsweredAt timing.Time) {
 	for ; len(p.pending) > 0 && p.pending[0].answeredAt <= maxAnsweredAt; p.pending = p.pending[1:] {
 		// A further external relay may be an earlier version, which refuses a probe itself.
-		if p.answeredAt = p.pending[0].answeredAt; p.pending[0].wasForwarded && len(route.relays) == 1 {
+		if p.previousAnsweredAt, p.answeredAt = p.answeredAt, p.pending[0].answeredAt; p.pending[0].wasForwarded && len(route.relays) == 1 {
 			p.heardAt = max(p.heardAt, p.pending[0].sentAt)
 		}
 	}
 }
 
-// probePublisher keeps probing the publisher of a foreign hint for a lease. It returns nil if queries suffice:
-// its relay soon notices a vanished publisher, and no lease has to cross a long path with the age that this costs.
+// dateAnswers returns when the publisher counts as having answered. A further external relay refuses probes
+// itself once it has lost the route, so the last answer counts in full only if the route has outlasted it.
+func (p *foreignPublisher) dateAnswers(route announcement, queriedAt timing.Time) timing.Time {
+	if len(route.relays) == 1 || queriedAt-p.answeredAt >= maxEndDelay {
+		return p.answeredAt
+	}
+	return max(p.previousAnsweredAt, p.answeredAt-confirmationAge-maxEndDelay)
+}
+
+func (a announcement) getPublisherKey() publisherKey {
+	return publisherKey{a.firstHop % v1.GenerationStride, a.relays.ComputeKey()}
+}
+
+// hasRecentGate reports whether relays may wait for evidence of the hint from after an end or the beginning of a takeover.
+// It ignores a name that has returned with the same hop ID, whose borders need that wait to agree on its generation.
+func (l *Link) hasRecentGate(b *broadcast) bool {
+	now, record := l.table.GetTime(), l.findRecord(b.name, b.hint.publication)
+	return record != nil && now-record.GetGate() < timing.Lease && (b.returnedAt == 0 || now-b.returnedAt >= timing.Lease)
+}
+
+// probePublisher keeps probing the publisher of a foreign hint for a lease. It returns nil if queries suffice: its
+// relay soon notices a vanished publisher, and the age that this costs delays no start and has to cross no long path.
 func (l *Link) probePublisher(b *broadcast) *foreignPublisher {
-	if l.hasTimelyEnds(b.hint) && !l.hasLongPath {
+	if l.hasTimelyEnds(b.hint) && !l.hasLongPath && !l.hasRecentGate(b) {
 		return nil
 	}
-	key := publisherKey{b.hint.firstHop % v1.GenerationStride, b.hint.relays.ComputeKey()}
+	key := b.hint.getPublisherKey()
 	p := l.publishersByKey[key]
 	if p == nil {
 		p = &foreignPublisher{key: key, name: b.name, probeEndedAt: timing.Never, answeredAt: timing.Never, heardAt: timing.Never}
@@ -143,11 +166,15 @@ func (l *Link) sendProbes() {
 func (l *Link) sendProbe(p *foreignPublisher) {
 	p.probedAt = l.table.GetTime()
 	p.probeCount++
-	probe := &Probe{link: l, publisher: p, sentAt: p.probedAt, Request: v1.Subscribe{
+	l.openProbe(&Probe{publisher: p, sentAt: p.probedAt, Request: v1.Subscribe{
 		ID:        l.allocateSubscribeID(),
 		Broadcast: v1.JoinPath(p.name, v1.ReservedPrefix),
 		Track:     fmt.Sprintf("%x/%d", l.table.GetRelayID(), p.probeCount%probeTrackCount),
-	}}
+	}})
+}
+
+func (l *Link) openProbe(probe *Probe) {
+	probe.link = l
 	l.addRequest(&probe.request, l.config.Transport.OpenProbe(probe), timing.Lease)
 }
 
@@ -156,7 +183,9 @@ func (p *Probe) HandleEnd(wasForwarded bool) {
 	if p.isClosed {
 		return
 	}
-	p.closeStream()
+	if p.closeStream(); p.publisher == nil {
+		return
+	}
 	l, publisher := p.link, p.publisher
 	p.answeredAt, p.wasForwarded = l.table.GetTime(), wasForwarded
 	// A timeout ends all probes together, and a further external relay can show the route for longer.

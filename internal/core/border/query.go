@@ -43,6 +43,8 @@ type Query struct {
 	// awaitedCount is the number of answers after which the query is complete.
 	awaitedCount int
 	isWatching   bool
+	// isSurvey is set if the name stands for others that have had no query.
+	isSurvey bool
 }
 
 type queryState struct {
@@ -72,12 +74,13 @@ func (l *Link) sendQueries() {
 	if now < l.nextRoundAt || now-l.tableAnsweredAt < tableAnswerPause || l.isReceivingTable() {
 		return
 	}
-	foreign, doubtful := l.classifyHints()
-	isTableCheaper := len(foreign) > sampleSize && len(foreign)*nameQueryCost >= l.hintCount || len(foreign) > maxNameQueryCount
+	foreign, doubtful, obsolete := l.classifyHints()
+	nameCount := len(foreign) + len(obsolete)
+	isTableCheaper := nameCount > sampleSize && nameCount*nameQueryCost >= l.hintCount || nameCount > maxNameQueryCount
 	l.urgentQueryCount, l.queryStreamCount, l.isSampled = 0, 0, len(doubtful) > sampleSize
 	if l.isTableQueryDue || isTableCheaper {
 		l.nextRoundAt, l.isTableQueryDue, l.isSampled = getNextPoll(now, getRequestInterval(l.hintCount)), false, false
-		l.sendQuery("", slices.Concat(foreign, doubtful)...)
+		l.sendQuery("", slices.Concat(foreign, doubtful, obsolete)...)
 		return
 	}
 	interval := getRequestInterval(len(foreign))
@@ -85,7 +88,7 @@ func (l *Link) sendQueries() {
 	// A query holds its stream for the answer and for the reset.
 	l.queryStreamCount = len(foreign) * int(1+2*l.config.RoundTrip/interval)
 	slices.SortStableFunc(doubtful, func(a, b *broadcast) int { return cmp.Compare(a.queriedAt, b.queriedAt) })
-	for _, b := range slices.Concat(foreign, doubtful[:min(len(doubtful), sampleSize)]) {
+	for _, b := range slices.Concat(foreign, doubtful[:min(len(doubtful), sampleSize)], obsolete[:min(len(obsolete), surveySize)]) {
 		if b.queriedAt != now {
 			l.sendQuery(b.name, b)
 		}
@@ -99,17 +102,20 @@ func (l *Link) isReceivingTable() bool {
 	return l.urgentQueryCount > max(sampleSize, l.hintCount/2) && now-l.urgentQueryAt < tableAnswerPause && now < l.nextRoundAt+QueryTimeout
 }
 
-// classifyHints returns the names with a foreign claim, and those whose hint is probably out of date.
-func (l *Link) classifyHints() (foreign, doubtful []*broadcast) {
+// classifyHints returns the names with a foreign claim, those whose hint is probably out of date or whose announced route is lost,
+// and those with another obsolete announcement. The last get one query, and are then left to the survey.
+func (l *Link) classifyHints() (foreign, doubtful, obsolete []*broadcast) {
 	for _, b := range l.broadcasts.members {
 		switch {
 		case b.claim != nil && !b.hint.isFromMesh():
 			foreign = append(foreign, b)
-		case b.hasPublisherLeft, b.claim != nil && l.isOverdue(b.claim.confirmedAt):
+		case b.hasPublisherLeft, b.export.status == exportLost, b.claim != nil && l.isOverdue(b.claim.confirmedAt):
 			doubtful = append(doubtful, b)
+		case b.export.awaitsOtherRoute(l.table.GetTime()) && (b.queriedAt < b.export.queryAt || l.isTableQueryDue):
+			obsolete = append(obsolete, b)
 		}
 	}
-	return foreign, doubtful
+	return foreign, doubtful, obsolete
 }
 
 func (l *Link) surveyHints() {
@@ -117,7 +123,7 @@ func (l *Link) surveyHints() {
 	for range min(len(all), surveySize) {
 		l.surveyPosition = (l.surveyPosition + 1) % len(all)
 		if b := all[l.surveyPosition]; b.hint.publication != 0 && l.table.GetTime()-max(b.hintedAt, b.queriedAt) >= maxRequestInterval {
-			l.sendQuery(b.name, b)
+			l.sendQuery(b.name, b).isSurvey = len(all) > surveySize
 		}
 	}
 }
@@ -131,7 +137,7 @@ func (l *Link) sendUrgentQuery(b *broadcast) {
 }
 
 // sendQuery asks for the routes that avoid this relay.
-func (l *Link) sendQuery(prefix string, awaited ...*broadcast) {
+func (l *Link) sendQuery(prefix string, awaited ...*broadcast) *Query {
 	q := &Query{
 		Request: v1.AnnounceRequest{Prefix: prefix, ExcludeHop: l.table.GetRelayID()},
 		link:    l, sentAt: l.table.GetTime(), announceCount: l.announceCount, awaitedCount: len(awaited),
@@ -140,6 +146,7 @@ func (l *Link) sendQuery(prefix string, awaited ...*broadcast) {
 		b.queriedAt = q.sentAt
 	}
 	l.addRequest(&q.request, l.config.Transport.OpenQuery(q), QueryTimeout)
+	return q
 }
 
 // watchForEnds keeps the stream open after its answers.
@@ -176,6 +183,9 @@ func (q *Query) handleRoute(b *broadcast, route announcement) {
 	}
 	if b.answeredQueryAt = max(b.answeredQueryAt, q.sentAt); b.claim != nil && !b.hint.isFromMesh() {
 		l.confirmForeignClaim(b, q.sentAt)
+	}
+	if l.handleOtherRoute(b, q.sentAt) && q.Request.Prefix != "" {
+		l.isTableQueryDue = l.isTableQueryDue || l.isSampled || q.isSurvey
 	}
 	if precedesQuery { // The stream also carries all later announcements.
 		q.countAnswer(b)

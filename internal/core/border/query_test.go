@@ -134,7 +134,7 @@ func TestBorderAdoptsTheGenerationOfAnotherBorder(t *testing.T) {
 	first.advanceTime(2*confirmationAge, answerBoth) // The takeover at second needs evidence from after its end.
 	announced := second.relay.FindAnnounced("x")
 	require.EqualValues(t, publisherID+v1.GenerationStride, announced.ID)
-	assert.True(t, announced.HasExternalNextHop())
+	assert.Same(t, second, announced.GetOwner())
 }
 
 func TestPublisherBehindAFurtherExternalRelayMustAnswerProbes(t *testing.T) {

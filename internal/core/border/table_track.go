@@ -174,6 +174,7 @@ func (t *TableTrack) applyEvidence(live report) {
 	for _, e := range reported.entries.members {
 		t.renewEntry(e)
 	}
+	t.forwardShortestRequest(reported)
 }
 
 // renewEntry renews a claim that leads to the responder. It also renews one that its own responder does not confirm,

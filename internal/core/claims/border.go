@@ -10,21 +10,23 @@ import (
 // externalHopCost is the cost of each relay in a chain from an external relay, which reports no delays. It is in milliseconds.
 const externalHopCost = 100
 
-// AddExternalPeer adds a link that only supplies claims. The caller must call DiscardOutput every timing.Tick, and RemoveExternal at its end.
+// AddExternalPeer adds a link that only supplies claims. The caller must call TakeExternalDistances every timing.Tick, and RemoveExternal at its end.
 func (t *Table) AddExternalPeer(config PeerConfig) *Peer {
 	config.IsExternal, config.WakeControl, config.WakeAnnounce = true, func() {}, func(Class) {}
 	return t.AddPeer(config, t.Leases.AddPeer(func() {}), 0)
 }
 
-// DiscardOutput drops what the table has queued for an external relay. It returns the origins whose claims the caller must repeat.
-func (p *Peer) DiscardOutput() (repeatedOriginIDs []uint64) {
-	for _, distance := range p.TakeDistances(nil) {
-		if distance.NeedsRepeat {
-			repeatedOriginIDs = append(repeatedOriginIDs, distance.OriginID)
-		}
-	}
+// TakeExternalDistances returns the distances that the table has queued for an external relay, and drops its other output.
+func (p *Peer) TakeExternalDistances() []control.Distance {
 	p.leases.DiscardOutput()
-	return repeatedOriginIDs
+	return p.TakeDistances(nil)
+}
+
+// RequestShortest floods a request from requestedAt that the routes of an origin have the fewest hops.
+func (t *Table) RequestShortest(originID uint64, requestedAt timing.Time) {
+	if o := t.getOrigin(originID); o != nil {
+		o.applyShortestRequest(requestedAt)
+	}
 }
 
 // RemoveExternal reverses Table.AddExternalPeer.
@@ -54,12 +56,6 @@ func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
 func (p *Publication) MayCrossExternalRelay() bool {
 	r := p.getRoute()
 	return r.isUsable && p.origin.isProxiedThrough(r.peer)
-}
-
-// HasExternalNextHop reports whether the publication's route comes directly from an external relay.
-func (p *Publication) HasExternalNextHop() bool {
-	r := p.getRoute()
-	return r.isUsable && r.peer != nil && r.peer.config.IsExternal
 }
 
 // isProxiedThrough reports whether no live set follows the path through a peer. It accepts nil.
