@@ -37,7 +37,7 @@ func listConditions() []condition {
 // judgeHistory runs the checker, and runs it again under the conditions for each kind that it has found.
 func (s *simulation) judgeHistory() {
 	var mutex sync.Mutex
-	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{
+	verdict := s.judgeTimeline(s.timeline, s.History.Observations, check.Options{
 		HandleSamples: func(_ int, samples []check.Sample) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -73,7 +73,7 @@ func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []c
 		} else {
 			excuses = append(excuses, tried)
 		}
-		verdict = judgeTimeline(extended, observations, check.Options{IsExcused: func(violation check.Violation) bool {
+		verdict = s.judgeTimeline(extended, observations, check.Options{IsExcused: func(violation check.Violation) bool {
 			return violation.Kind != kind ||
 				slices.ContainsFunc(excuses, func(excuse condition) bool { return excuse.isExcused(s, violation) })
 		}})
@@ -84,8 +84,8 @@ func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []c
 	return slices.DeleteFunc(slices.Clone(verdict.Violations), func(violation check.Violation) bool { return violation.Kind != kind })
 }
 
-func judgeTimeline(timeline *trace.Trace, observations [][]history.Observation, options check.Options) *check.Result {
-	options.IsExcused = limitToExternalPromises(timeline, options.IsExcused)
+func (s *simulation) judgeTimeline(timeline *trace.Trace, observations [][]history.Observation, options check.Options) *check.Result {
+	options.IsExcused = limitToExternalPromises(s.schedule, options.IsExcused)
 	endTime := timeline.Events[slices.IndexFunc(timeline.Events, func(event trace.Event) bool { return event.Type == trace.End })].Time
 	timeline.Events = slices.DeleteFunc(timeline.Events, func(event trace.Event) bool { return event.Time >= endTime })
 	slices.SortStableFunc(timeline.Events, func(a, b trace.Event) int { return cmp.Compare(a.Time, b.Time) })

@@ -32,7 +32,7 @@ func (r *relay) createCore(config coreConfig) core {
 		return newExternalCore(config.process)
 	}
 	created := coreConstructors[config.process.build](config)
-	if !slices.ContainsFunc(r.peerings, func(p *peering) bool { return p.relays[0].isExternal() || p.relays[1].isExternal() }) {
+	if !slices.ContainsFunc(r.peerings, (*peering).isExternal) {
 		return created
 	}
 	current := created.(currentCore) // The border of the previous release is not part of its core.
@@ -133,12 +133,18 @@ func (l *borderLink) GetLastAcknowledgement() time.Duration {
 }
 
 func (l *borderLink) OpenQuery(query *border.Query) func() {
-	stream := &requestStream{onAnnounce: query.HandleAnnounce}
+	stream := &requestStream{onAnnounce: func(message v1.Announce) {
+		l.logAnnounce("answer", query.Request.Prefix, message)
+		query.HandleAnnounce(message)
+	}}
 	l.openStream(stream, func(handler sessionHandler) { handler.handleQuery(query.Request, stream) })
 	return stream.cancelRequest
 }
 
 func (l *borderLink) OpenTableTrack(track *border.TableTrack) func() {
+	if p := l.transport.process; p.simulation.options.Log != nil {
+		p.simulation.logLine(p.name, "track", "%.20s through %s", track.Request.Broadcast, l.transport.remote.process.name)
+	}
 	return l.sendSubscribe(track.Request, &requestStream{onFrame: track.HandleFrame, onEnd: func(bool) { track.HandleEnd() }})
 }
 

@@ -6,13 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// externalSessionFaultsLabel is the label of a mark for faults that an external relay does not outlast or route around: it closes a session
-// after a short cut, and keeps using a link with heavy loss. Starts and restarts are then judged only externalFaultWindow after each fault.
+// externalSessionFaultsLabel is the label of a mark for faults that an external relay does not outlast or route around: it closes a session after a short
+// cut, delays a worse route after an Ended, and keeps using a link with heavy loss. Starts and restarts are then judged unless isWithinFaultWindow.
 const externalSessionFaultsLabel = "external-session-faults"
 
 // externalFaultWindow covers the end of a lease and a start.
@@ -66,14 +67,16 @@ func (s *simulation) traverseExternalRelays(key publicationKey, hops []uint64) {
 }
 
 // checkExternalConvergence replaces checkConvergence in a mesh with external relays, which choose publishers and routes by their own rules.
-// Each relay must show a name exactly if it has a publisher, and a subscription must reach one.
+// Each relay must show a name exactly if it can reach a publisher, and a subscription must reach one.
 func (s *simulation) checkExternalConvergence() {
 	for _, name := range s.schedule.Names {
-		isLive := slices.ContainsFunc(s.relays, func(origin *relay) bool { return origin.latest.publishers[name] != nil })
 		for _, r := range s.relays {
 			if r.isExternal() {
 				continue
 			}
+			isLive := slices.ContainsFunc(s.relays, func(origin *relay) bool {
+				return origin.latest.publishers[name] != nil && s.computeHopRanges(origin)[r.index].fewest <= maxHopCount
+			})
 			isAnnounced := findAnnounced(r.latest.core.inspectName([]byte(name))).id != 0
 			if path, hasPublisher := s.followSubscription(r, name); isAnnounced != isLive || isLive && !hasPublisher {
 				s.reportViolation(KindConvergence, "%s shows %q: %t, expected %t, and a subscription takes the path %v",
@@ -102,33 +105,80 @@ func (s *simulation) followSubscription(r *relay, name string) (path []uint64, h
 	return append(path, r.id), false
 }
 
-// isNearFault reports whether a link or relay has changed within externalFaultWindow before at, or a link then had a one-way cut or heavy loss.
-func isNearFault(timeline *trace.Trace, at time.Duration) bool {
-	isCutOneWay, isLossy := map[int]bool{}, map[int]bool{}
-	for _, event := range timeline.Events {
-		_, isFault := parseFault(timeline, &event)
-		switch {
-		case event.Time > at || !isFault && !event.Type.HasLink() && (!event.Type.HasRelay() || event.Type.HasName()):
-		case event.Time >= at-externalFaultWindow:
-			return true
-		case event.Type == trace.Impair:
-			isLossy[event.Link] = isDegradation(event)
-		case event.Type.HasLink():
-			isCutOneWay[event.Link] = event.Type == trace.Cut && event.OneWay
+// countRecentFaults counts the faults and repairs within externalFaultWindow before at. A one-way cut, a stall or heavy loss counts as two.
+func countRecentFaults(schedule *trace.Trace, at time.Duration) int {
+	type impairment struct {
+		link    int
+		kind    trace.EventType
+		isFromA bool
+	}
+	var faultTimes []time.Duration
+	isImpaired := map[impairment]bool{}
+	for _, event := range schedule.Events {
+		parsed, isFault := parseFault(schedule, &event)
+		if event.Time > at || !isFault && !event.Type.HasLink() && (!event.Type.HasRelay() || event.Type.HasName()) {
+			continue
+		}
+		key, isActive := impairment{link: event.Link, kind: trace.Cut}, event.Type == trace.Cut && event.OneWay
+		if isFault {
+			key, isActive = impairment{parsed.link, trace.Mark, parsed.from == schedule.Links[parsed.link].A}, parsed.faultType != unstall
+		} else if event.Type == trace.Impair {
+			key.kind, isActive = trace.Impair, isDegradation(event)
+		}
+		isRecent := event.Time >= at-externalFaultWindow
+		if isRecent {
+			faultTimes = append(faultTimes, event.Time)
+		}
+		if isRecent && parsed.faultType == resetSession && strings.Count(event.Label, externalPrefix) == 2 { // It looks like a restart of each foreign name.
+			return 2
+		}
+		if (isActive || !isRecent) && (event.Type.HasLink() || isFault && parsed.faultType != resetSession) {
+			isImpaired[key] = isActive
 		}
 	}
-	return slices.Contains(slices.Concat(slices.Collect(maps.Values(isCutOneWay)), slices.Collect(maps.Values(isLossy))), true)
+	if slices.Contains(slices.Collect(maps.Values(isImpaired)), true) {
+		return 2
+	}
+	return len(slices.Compact(faultTimes))
+}
+
+// hasSeveralOrigins reports whether name has publishers at more than one relay at a time.
+func hasSeveralOrigins(schedule *trace.Trace, name string, at time.Duration) bool {
+	origins := map[int]bool{}
+	for _, event := range schedule.Events {
+		switch {
+		case event.Time > at || event.Type.HasName() && event.Name != name:
+		case event.Type == trace.Publish:
+			origins[event.Relay] = true
+		case event.Type == trace.Unpublish, event.Type == trace.Kill, event.Type == trace.Stop:
+			delete(origins, event.Relay)
+		}
+	}
+	return len(origins) > 1
+}
+
+// isWithinFaultWindow reports whether two faults explain all of a violation. One explains a change between two live publishers, since an external relay offers only one.
+func isWithinFaultWindow(schedule *trace.Trace, violation check.Violation) bool {
+	if violation.Kind == check.FalseEnd && hasSeveralOrigins(schedule, violation.Name, violation.Time) {
+		return countRecentFaults(schedule, violation.Time) > 0
+	}
+	for at := violation.Time; at <= max(violation.Time, violation.EndTime); at += timing.Tick {
+		if countRecentFaults(schedule, at) < 2 {
+			return false
+		}
+	}
+	return true
 }
 
 // limitToExternalPromises extends isExcused, which may be nil, by what docs/external-relays.md does not promise.
 // The model of an external relay announces nothing to its own observer.
-func limitToExternalPromises(timeline *trace.Trace, isExcused func(check.Violation) bool) func(check.Violation) bool {
+func limitToExternalPromises(schedule *trace.Trace, isExcused func(check.Violation) bool) func(check.Violation) bool {
 	var skippedKinds []check.Kind
-	if hasMark(timeline, externalSessionFaultsLabel) {
+	if hasMark(schedule, externalSessionFaultsLabel) {
 		skippedKinds = []check.Kind{check.Missing, check.FalseEnd, check.ExcessRestart}
 	}
 	return func(violation check.Violation) bool {
-		return strings.HasPrefix(violation.Relay, externalPrefix) || slices.Contains(skippedKinds, violation.Kind) && isNearFault(timeline, violation.Time) ||
+		return strings.HasPrefix(violation.Relay, externalPrefix) || slices.Contains(skippedKinds, violation.Kind) && isWithinFaultWindow(schedule, violation) ||
 			isExcused != nil && isExcused(violation)
 	}
 }

@@ -7,11 +7,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// externalCore models moq-relay 0.17. It keeps every announced route until its session ends. It tells a relaymesh relay of no
+// externalMaxHops is the default of --cluster-max-hops.
+const externalMaxHops = 32
+
+// externalCore models moq-relay 0.17.10. It keeps every announced route until its Ended or the end of its session. It tells a relaymesh relay of no
 // change of a route, takes each of their routes for one link, and moves open subscriptions to the best route without a restart.
 type externalCore struct {
 	process       *process
@@ -21,8 +25,11 @@ type externalCore struct {
 	subscriptions []*forwardedSubscription
 	publishers    []*foreignPublisher
 	hopIDs        map[string]uint64 // That of each name's last publisher.
-	nextTickAt    time.Duration
-	isDraining    bool
+	isRouted      map[string]bool
+	// withdrawals hide the routes of a name that pass a neighbor, from that neighbor's Ended until its next Active.
+	withdrawals []withdrawal
+	nextTickAt  time.Duration
+	isDraining  bool
 }
 
 type externalRoute struct {
@@ -32,22 +39,23 @@ type externalRoute struct {
 	publisher *foreignPublisher // Set if link is nil.
 }
 
+type withdrawal struct {
+	name   string
+	peerID uint64
+}
+
+func (w withdrawal) hidesRoute(r *externalRoute) bool {
+	return r.name == w.name && slices.Contains(r.hops, w.peerID)
+}
+
 // externalLink implements sessionHandler.
 type externalLink struct {
 	*externalSession
 	core *externalCore
 }
 
-// announceCursor is an announce stream that the relay writes.
-type announceCursor struct {
-	v1.AnnounceRequest
-	link        *externalLink
-	sendMessage func(message v1.Announce)
-	sentHops    map[string][]uint64
-}
-
 func newExternalCore(p *process) *externalCore {
-	return &externalCore{process: p, hopIDs: map[string]uint64{}}
+	return &externalCore{process: p, hopIDs: map[string]uint64{}, isRouted: map[string]bool{}}
 }
 
 // Advance applies the idle timeout, so that nothing is answered from the state before a long pause.
@@ -72,6 +80,11 @@ func (c *externalCore) Run() time.Duration {
 	}
 	for _, l := range c.links {
 		l.keepAlive()
+	}
+	for _, cursor := range c.cursors {
+		if now >= cursor.dueAt {
+			cursor.sendChanges()
+		}
 	}
 	return now + timing.Resolution
 }
@@ -105,83 +118,73 @@ func (c *externalCore) removeLink(removed coreLink) {
 func (c *externalCore) removeRoutes(isRemoved func(*externalRoute) bool) {
 	if routeCount := len(c.routes); routeCount > 0 {
 		if c.routes = slices.DeleteFunc(c.routes, isRemoved); len(c.routes) < routeCount {
-			c.applyRoutes()
+			c.applyRoutes(c.process.simulation.schedule.Names...)
 		}
 	}
 }
 
 func (l *externalLink) handleAnnounce(message v1.Announce) {
 	c, name := l.core, string(message.Suffix)
+	routeCount, sender := len(c.routes), withdrawal{name, l.transport.remote.process.id}
 	c.routes = slices.DeleteFunc(c.routes, func(r *externalRoute) bool { return r.link == l && r.name == name })
-	if message.Active && !slices.Contains(message.Hops, c.process.id) {
+	if message.Active && !slices.Contains(message.Hops, c.process.id) && len(message.Hops) < externalMaxHops {
 		c.routes = append(c.routes, &externalRoute{name: name, hops: message.Hops, link: l})
+		c.withdrawals = slices.DeleteFunc(c.withdrawals, func(w withdrawal) bool { return w == sender })
+	} else if !message.Active && len(c.routes) < routeCount {
+		c.withdrawals = append(c.withdrawals, sender)
 	}
-	c.applyRoutes()
+	c.applyRoutes(name)
 }
 
-// rankRoute puts anonymous routes last. Only the links between external relays have a cost.
-func (c *externalCore) rankRoute(r *externalRoute) []int {
-	cost := 0
-	for _, id := range slices.Backward(r.hops) {
+// computeCost counts the links between external relays. Those of moq-lite-04 have no cost.
+func (c *externalCore) computeCost(hops []uint64) (cost int) {
+	for _, id := range slices.Backward(hops) {
 		if hop := c.process.simulation.relayByID[id]; hop == nil || !hop.isExternal() {
 			break
 		}
 		cost++
 	}
-	return []int{min(slices.Index(r.hops, 0), 0), cost, len(r.hops)}
+	return cost
+}
+
+// rankRoute puts anonymous routes last, and breaks a tie between those of neighbors by a hash.
+func (c *externalCore) rankRoute(r *externalRoute) []int {
+	var hash uint64
+	if r.link != nil {
+		hash = hashPath(claims.ComputePublicationKey(r.name, 0), r.hops...)
+	}
+	return []int{min(slices.Index(r.hops, 0), 0), c.computeCost(r.hops), len(r.hops), int(hash >> 33)}
 }
 
 // findBestRoute prefers the newest of equal routes. It may return nil.
 func (c *externalCore) findBestRoute(name string, isEligible func(*externalRoute) bool) (best *externalRoute) {
 	for _, r := range c.routes {
-		if r.name == name && isEligible(r) && (best == nil || slices.Compare(c.rankRoute(r), c.rankRoute(best)) <= 0) {
+		if r.name != name || !isEligible(r) || slices.ContainsFunc(c.withdrawals, func(w withdrawal) bool { return w.hidesRoute(r) }) {
+			continue
+		}
+		if best == nil || slices.Compare(c.rankRoute(r), c.rankRoute(best)) <= 0 {
 			best = r
 		}
 	}
 	return best
 }
 
-func (c *externalCore) applyRoutes() {
-	for _, cursor := range c.cursors {
-		c.updateCursor(cursor)
+// applyRoutes follows each change of the routes of names.
+func (c *externalCore) applyRoutes(names ...string) {
+	c.withdrawals = slices.DeleteFunc(c.withdrawals, func(w withdrawal) bool { return !slices.ContainsFunc(c.routes, w.hidesRoute) })
+	for _, name := range names {
+		isRouted := c.findBestRoute(name, func(*externalRoute) bool { return true }) != nil
+		if c.isRouted[name] && !isRouted {
+			c.process.simulation.ExternalEnds++
+		}
+		c.isRouted[name] = isRouted
+		for _, cursor := range c.cursors {
+			cursor.sendChange(name)
+		}
 	}
 	for _, s := range slices.Clone(c.subscriptions) {
 		s.selectRoute()
 	}
-}
-
-func (c *externalCore) addCursor(cursor *announceCursor) {
-	cursor.sentHops, c.cursors = map[string][]uint64{}, append(c.cursors, cursor)
-	c.updateCursor(cursor)
-}
-
-func (c *externalCore) updateCursor(cursor *announceCursor) {
-	for _, name := range c.process.simulation.schedule.Names {
-		if cursor.Prefix != "" && cursor.Prefix != name {
-			continue
-		}
-		var hops []uint64
-		if best := c.findBestRoute(name, func(r *externalRoute) bool {
-			return cursor.ExcludeHop == 0 || !slices.Contains(r.hops, cursor.ExcludeHop)
-		}); best != nil {
-			hops = append(slices.Clone(best.hops), c.process.id)
-		}
-		if sent := cursor.sentHops[name]; (sent == nil) != (hops == nil) || cursor.link.isExternal() && !slices.Equal(sent, hops) {
-			cursor.sentHops[name] = hops
-			cursor.sendMessage(v1.Announce{Active: hops != nil, Suffix: []byte(name[len(cursor.Prefix):]), Hops: hops})
-		}
-	}
-}
-
-func (l *externalLink) handleQuery(request v1.AnnounceRequest, stream *requestStream) {
-	c := l.core
-	cursor := &announceCursor{AnnounceRequest: request, link: l, sendMessage: func(message v1.Announce) {
-		stream.sendAnswer(requestBytes, func() { stream.onAnnounce(message) })
-	}}
-	stream.onCancel = func() {
-		c.cursors = slices.DeleteFunc(c.cursors, func(other *announceCursor) bool { return other == cursor })
-	}
-	c.addCursor(cursor)
 }
 
 // forwardedSubscription stays with the first hop of its first route.
@@ -264,7 +267,7 @@ func (p *foreignPublisher) Publish(name []byte) error {
 		c.removeRoutes(func(r *externalRoute) bool { return r.hops[0] == hopID && r.link == nil })
 	}
 	c.hopIDs[string(name)], c.routes = hopID, append(c.routes, &externalRoute{name: string(name), hops: []uint64{hopID}, publisher: p})
-	c.applyRoutes()
+	c.applyRoutes(string(name))
 	return nil
 }
 

@@ -19,6 +19,8 @@ const (
 
 func (r *relay) isExternal() bool { return strings.HasPrefix(r.name, externalPrefix) }
 
+func (p *peering) isExternal() bool { return p.relays[0].isExternal() || p.relays[1].isExternal() }
+
 // externalSession is one side of a session with an external relay. It implements coreLink. Its messages are calls, each of which
 // runs when a frame of its size has arrived. The first announce stream is independent, and all other streams share the control stream.
 type externalSession struct {
@@ -63,7 +65,16 @@ func (s *externalSession) receiveCalls(stream int) {
 }
 
 func (s *externalSession) sendAnnounce(message v1.Announce) {
-	s.sendCall(announceStream, requestBytes, func(receiver *externalSession) { receiver.handler.handleAnnounce(message) })
+	s.sendCall(announceStream, requestBytes, func(receiver *externalSession) {
+		receiver.logAnnounce("announce", "", message)
+		receiver.handler.handleAnnounce(message)
+	})
+}
+
+func (s *externalSession) logAnnounce(category, prefix string, message v1.Announce) {
+	if p := s.transport.process; p.simulation.options.Log != nil {
+		p.simulation.logLine(p.name, category, "%.20s from %s %v", prefix+string(message.Suffix), s.transport.remote.process.name, p.simulation.getRelayNames(message.Hops))
+	}
 }
 
 func (s *externalSession) isIdle() bool {

@@ -125,7 +125,7 @@ func (t *announceTap) decodeMessages(data []byte, handleMessage func(message *v1
 
 // checkOutput judges what a link writes to a stream.
 func (s *simulation) checkOutput(c *connection, stream int, data []byte) {
-	if s.options.Log != nil {
+	if s.options.Log != nil && !c.path.peering.isExternal() {
 		s.logOutput(c, stream, data)
 	}
 	if stream == announceStream {

@@ -148,6 +148,7 @@ func (p *peering) attachLink(attached *connection) {
 	attached.sendSegment(announceStream, 0, 0)
 	attached.link = attached.process.core.addLink(attached)
 	attached.resumeStreams()
+	p.recordSession()
 }
 
 func (p *peering) handleDisconnection(closed *connection) {
@@ -158,6 +159,7 @@ func (p *peering) handleDisconnection(closed *connection) {
 		closed.process.scheduleEvent(0, eventHoldTimeout, p.held[closed.side])
 		p.held[closed.side] = nil
 	}
+	p.recordSession()
 	if d := p.dialers[closed.side]; d != nil {
 		closed.process.scheduleEvent(d.drawRedialDelay(closed), eventRedial, d)
 	}

@@ -61,6 +61,8 @@ type Result struct {
 type Measurements struct {
 	// Restarts and UndisturbedRestarts are those of check.Totals.
 	Restarts, UndisturbedRestarts int
+	// ExternalEnds counts the ends that a subscriber of an external relay would see.
+	ExternalEnds int
 	// Bytes written to the streams of all links.
 	AnnounceBytes, ControlBytes int
 	CleanEnds, FaultEnds        Latencies
@@ -226,7 +228,7 @@ func (s *simulation) applyEvent(event *trace.Event) {
 	case event.Type.HasLink():
 		s.applyLinkEvent(event)
 		s.recordEvent(*event)
-	case event.Type == trace.End, event.Label == externalSessionFaultsLabel:
+	case event.Type == trace.End:
 		s.recordEvent(*event)
 	case event.Label == reconnectLabel:
 		s.reconnectClients()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
@@ -33,7 +34,22 @@ func (s *simulation) recordLinkCondition(recorded *peering) {
 	s.recordLoss(recorded, recorded.getEffectiveLoss())
 }
 
+// needsSession reports whether the link works only while both sides have a session. A short fault closes that of an external relay.
+func (p *peering) needsSession() bool {
+	return p.isExternal() && hasMark(p.simulation.schedule, externalSessionFaultsLabel)
+}
+
+// recordSession follows the start and the end of a session.
+func (p *peering) recordSession() {
+	if p.needsSession() && p.simulation.now >= 0 {
+		p.simulation.recordLinkCondition(p)
+	}
+}
+
 func (p *peering) getEffectiveLoss() float64 {
+	if p.needsSession() && slices.Contains(p.connections[:], nil) && p.paths[0].Loss <= check.MaxWorkingLoss {
+		return degradedLoss
+	}
 	if isWithholding := p.paths[0].isWithholding != [2]bool{} || p.paths[1].isWithholding != [2]bool{}; isWithholding && p.paths[0].Loss <= check.MaxWorkingLoss {
 		return degradedLoss
 	}

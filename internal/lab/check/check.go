@@ -113,6 +113,8 @@ type Violation struct {
 	Relay  string        `json:"relay,omitempty"`
 	Name   string        `json:"name,omitempty"`
 	Detail string        `json:"detail"`
+	// EndTime is the end of the absence that a Missing reports.
+	EndTime time.Duration `json:"-"`
 }
 
 // String returns one line, with the trace's text quoted.

@@ -133,7 +133,7 @@ func (c *relayChecker) recordLateStart(origin int, from, to time.Duration) {
 	if c.isWithinRecovery(to) {
 		c.result.countExcused(LateStartInRecovery, 1)
 	} else if !c.isMissingRecorded {
-		c.isMissingRecorded = true
-		c.recordViolation(Missing, from+StartLimit, "not shown from %v to %v, with a live and reachable publisher at %q", from, to, c.workload.Relays[origin].Name)
+		c.isMissingRecorded = c.recordUnlessExcused(Violation{Kind: Missing, Time: from + StartLimit, EndTime: to},
+			"not shown from %v to %v, with a live and reachable publisher at %q", from, to, c.workload.Relays[origin].Name)
 	}
 }

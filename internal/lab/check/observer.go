@@ -90,15 +90,20 @@ func (c *relayChecker) appendShowings(index int32) {
 
 // recordViolation records a violation of the current relay and broadcast.
 func (c *relayChecker) recordViolation(kind Kind, at time.Duration, format string, arguments ...any) {
-	violation := Violation{Kind: kind, Time: at, Relay: c.workload.Relays[c.relay].Name}
-	if kind != InvalidRun {
+	c.recordUnlessExcused(Violation{Kind: kind, Time: at}, format, arguments...)
+}
+
+// recordUnlessExcused sets the relay and the name of violation.
+func (c *relayChecker) recordUnlessExcused(violation Violation, format string, arguments ...any) (isRecorded bool) {
+	if violation.Relay = c.workload.Relays[c.relay].Name; violation.Kind != InvalidRun {
 		violation.Name = c.workload.Names[c.broadcastIndex]
 	}
-	if c.isExcused == nil || !c.isExcused(violation) {
-		c.result.recordViolation(violation, format, arguments...)
-	} else {
-		c.result.countExcused(Excuse(kind), 1)
+	if c.isExcused != nil && c.isExcused(violation) {
+		c.result.countExcused(Excuse(violation.Kind), 1)
+		return false
 	}
+	c.result.recordViolation(violation, format, arguments...)
+	return true
 }
 
 // collectShowings turns the observations into showings. A session's showings

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func (g *generator) cutNamedLink(at time.Duration, first, second string) {
+	g.addEvent(trace.Event{Type: trace.Cut, Time: at, A: g.getNamedRelay(first), B: g.getNamedRelay(second)})
+}
+
+// The first relay of each topology has the publisher, and every relay keeps a working path to it.
+func TestRoutesThroughAnExternalRelayFollowTheMesh(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		paths     string
+		addFaults func(g *generator)
+	}{
+		"two borders lose their route": {"o-gateway-a-M-far gateway-b-M o-c-d-e-M", func(g *generator) {
+			g.addEvent(trace.Event{Type: trace.Kill, Time: 10 * time.Second, Relay: g.getNamedRelay("gateway")})
+		}},
+		"obsolete hop list": {"o-near-distant-M-near o-distant", func(g *generator) {
+			g.schedule.Links[4].Delay = 50 * time.Millisecond
+			g.cutNamedLink(10*time.Second, "near", "distant")
+			g.cutNamedLink(21*time.Second, "o", "near")
+		}},
+		"withheld route in a ring": {"O-near-FIRST-SECOND-distant-a-b-c-O", func(g *generator) { g.cutNamedLink(10*time.Second, "O", "near") }},
+		"ring reversal":            {"o-a-b-c-D-e-f-g-H-i-j-K-l-o", func(g *generator) { g.cutNamedLink(10*time.Second, "o", "a") }},
+		"hop limit": {"o-border-M-p-q-r-s-t o-a-b-c-d-e-f-g-h-i-j-k-l-border", func(g *generator) {
+			g.schedule.Links[0].Delay = 200 * time.Millisecond
+		}},
+		"hop limit between external relays": {"o-border-M-N-P-p o-a-b-c-d-e-f-g-h-i-j-k-l-m-border", func(g *generator) {
+			g.schedule.Links[0].Delay = 200 * time.Millisecond
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, runExternalScenario(testCase.paths, testCase.addFaults).Violations)
+		})
+	}
+}
+
+// runExternalScenario has a publisher at the first relay of paths, which leaves after 40 s.
+func runExternalScenario(paths string, addFaults func(g *generator)) Result {
+	g := &generator{random: newRandom(0, paths), schedule: &trace.Trace{}}
+	g.addNamedPaths(paths)
+	for index := range g.schedule.Links {
+		g.schedule.Links[index].Delay = 3 * time.Millisecond
+	}
+	g.addEvent(trace.Event{Type: trace.Publish, Name: "live"})
+	addFaults(g)
+	g.addEvent(trace.Event{Type: trace.Unpublish, Time: 40 * time.Second, Name: "live"})
+	return Run(g.finishExternalSchedule(0), Options{})
+}
+
+func TestRerouteBeforeAnExternalRelayEndsNothingForItsSubscribers(t *testing.T) {
+	for _, borders := range []string{"g-a-M", "g-a-M g-b-M", "g-a-M g-b-M g-c-M g-d-M", "g-a-M a-b-M"} {
+		result := runExternalScenario("o-g o-x-y-g "+borders, func(g *generator) { g.cutNamedLink(10*time.Second, "o", "g") })
+		assert.Empty(t, result.Violations, borders)
+		assert.Equal(t, 1, result.ExternalEnds, "%s: only the publisher's departure", borders)
+	}
+}
+
+func TestStandbyAtABorderWithoutTransitStartsBehindAnExternalRelay(t *testing.T) {
+	result := runExternalScenario("border-primary-M-border M-far", func(g *generator) {
+		g.schedule.Relays[0].NoTransit = true
+		g.addEvent(trace.Event{Type: trace.Publish, Time: 2 * time.Second, Relay: g.getNamedRelay("primary"), Name: "live"})
+		g.cutNamedLink(10*time.Second, "primary", "M")
+		g.addEvent(trace.Event{Type: trace.Mark, Label: externalSessionFaultsLabel})
+	})
+	assert.Empty(t, result.Violations)
+}
+
+// The successor vanishes in the gap of its takeover at a. D prefers its route until its lease expires, and so hides the standby.
+func TestStandbyBehindAnExternalRelayStartsInTimeAfterItsSuccessorHasVanished(t *testing.T) {
+	var violation error
+	for leaveAt := 11 * time.Second; leaveAt < 14*time.Second && violation == nil; leaveAt += 100 * time.Millisecond {
+		for _, found := range runExternalScenario("O-D-a D-c", func(g *generator) {
+			g.addEvent(trace.Event{Type: trace.Publish, Time: 10 * time.Second, Relay: g.getNamedRelay("c"), Name: "live"})
+			g.addEvent(trace.Event{Type: trace.Unpublish, Time: leaveAt, Relay: g.getNamedRelay("c"), Name: "live", Silent: true})
+		}).Violations {
+			require.Equal(t, check.Missing, found.Kind, found)
+			violation = fmt.Errorf("%v", found)
+		}
+	}
+	testsupport.ExpectFailure(t, violation)
+}
