@@ -126,13 +126,24 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 	return first, siblingCount
 }
 
+// isGateKeptBySibling reports whether a new publication of the name gets the gate of p without it.
+// Otherwise one name that restarts in a loop would keep freedGate recent, and delay the starts of all names.
+func (p *Publication) isGateKeptBySibling() bool {
+	for sibling := range p.IterateSiblings() {
+		if sibling != p && sibling.WasAnnounced() && !sibling.IsAnnounced() && sibling.GetGate() >= p.GetGate() {
+			return true
+		}
+	}
+	return false
+}
+
 // freePublication requires that no peer or subscriber refers to p.
 func (o *origin) freePublication(p *Publication) {
 	t, e := o.table, p.getEntry()
 	if o.isLocal() {
 		t.Publishers.HandleFreedID(p.ID)
 	}
-	if p.WasAnnounced() {
+	if p.WasAnnounced() && !p.isGateKeptBySibling() {
 		t.freedGate = max(t.freedGate, p.GetGate())
 		t.Publishers.HandleForgottenGate(p.GetName(), p.GetGate())
 	}

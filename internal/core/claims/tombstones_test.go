@@ -51,3 +51,16 @@ func TestChurnLosesOnlyTheTombstonesOfItsOriginAtTheMemoryLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestNameThatRestartsInALoopDelaysNoOtherStart(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	for range 44 {
+		m.Relays[0].Publish("restarting")
+		m.AdvanceTime(timing.Tick + nodetest.Step)
+		m.Relays[0].Unpublish("restarting")
+	}
+	m.Relays[0].Publish("restarting", "other")
+	for _, r := range m.Relays {
+		require.NotNil(t, r.FindAnnounced("other"))
+	}
+}

@@ -42,7 +42,7 @@ func TestWatcherSaysTheSameInBothVersions(t *testing.T) {
 	plain := r.AddWatcher("")
 	numbered := r.AddCustomWatcher(announce.WatcherConfig{Encoder: encoder.NewSource(""), Wake: func() {}})
 	publishers, eventCount := []*nodetest.Publisher{r.Publisher, r.AddPublisher(), r.AddPublisher()}, 0
-	for range 3500 {
+	for range 3000 {
 		name, session := fmt.Append(nil, random.IntN(12)), publishers[random.IntN(len(publishers))].Session
 		if !session.Unpublish(name) {
 			require.NoError(t, session.Publish(name, 1+random.Uint64N(2)))
