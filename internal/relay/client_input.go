@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -37,6 +39,7 @@ type messageReader struct {
 	handler  inputHandler
 	// remainder is what the handler has not consumed. An idle stream has no other buffer.
 	remainder          []byte
+	deferralTime       time.Time // When it joined clientLoop.newPublishers, until its next turn has ended.
 	isPaused, hasEnded bool
 	hasYielded         bool // The handler continues with remainder in its next turn.
 	isAdmitted         bool // It has joined clientLoop.newPublishers since it was last drained.
@@ -73,12 +76,13 @@ func (m *messageReader) readInputLocked() {
 	data, readErr := m.stream.Receive(append(l.buffer[:0], m.remainder...), maxBytes)
 	isDrained := len(data)-len(m.remainder) < maxBytes
 	if m.isAdmitted, m.hasYielded = !isDrained, false; isNewPublisher && !isDrained {
-		if m.remainder = bytes.Clone(data); !m.readable.isRaised.Swap(true) {
+		if m.remainder, m.deferralTime = bytes.Clone(data), time.Now(); !m.readable.isRaised.Swap(true) {
 			l.newPublishers.pushItem(c.credential, &c.turns.newPublishers, &m.readable)
 		}
 		return
 	}
 	consumedBytes, err := m.handler.handleBytesLocked(data, isDrained)
+	m.deferralTime = time.Time{}
 	switch l.buffer, m.remainder = data, bytes.Clone(data[consumedBytes:]); {
 	case err != nil:
 		m.endInputLocked(err)
@@ -98,6 +102,12 @@ func (m *messageReader) readInputLocked() {
 
 // hasBacklogLocked reports whether input has arrived that waits for the loop, and not for a limit.
 func (m *messageReader) hasBacklogLocked() bool { return m.readable.isRaised.Load() && !m.isPaused }
+
+// isInputOverdueLocked is publisher.SessionConfig.IsInputOverdue. The client may have vanished while it waited for its admission.
+func (c *client) isInputOverdueLocked() bool {
+	m := c.evidence.input
+	return m != nil && !m.deferralTime.IsZero() && time.Since(m.deferralTime) > timing.Tick
+}
 
 // pauseInputLocked calls waitForLimit in a goroutine. The input continues after that, or ends with its error.
 func (m *messageReader) pauseInputLocked(waitForLimit func() error) {

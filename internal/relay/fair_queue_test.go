@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -94,5 +95,23 @@ func TestOutputWaitsForLittleOfAHerd(t *testing.T) {
 			schedule.addWriter(w)
 		}
 		require.LessOrEqual(t, waitedBytes, maxWaitedBytes[description], description)
+	}
+}
+
+func TestInputIsOverdueOnlyAfterALongWaitForAdmission(t *testing.T) {
+	for wait, expected := range map[time.Duration]bool{timing.Tick: false, 2 * timing.Tick: true} {
+		synctest.Test(t, func(t *testing.T) {
+			l, isOverdue := &clientLoop{wake: func() {}}, !expected
+			var r *byteReader
+			r = addByteReader(l, "herd", make([]byte, 2*minInputBytes), func(int, bool) { isOverdue = r.readable.owner.isInputOverdueLocked() })
+			r.readable.owner.evidence.input = &r.messageReader
+			l.collectEvents()
+			l.takeEvent().isRaised.Store(false)
+			r.readInputLocked()
+			time.Sleep(wait)
+			require.Equal(t, timing.Infinity, l.handleEventsLocked(0))
+			require.Equal(t, expected, isOverdue)
+			require.False(t, r.readable.owner.isInputOverdueLocked())
+		})
 	}
 }

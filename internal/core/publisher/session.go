@@ -23,6 +23,8 @@ type SessionConfig struct {
 	RequestedAt timing.Time
 	// HasEcho is set if the client has negotiated echoes. Otherwise it is asked for listings.
 	HasEcho bool
+	// IsInputOverdue, if not nil, reports whether the current input has waited in the relay for over a tick.
+	IsInputOverdue func() bool
 }
 
 // Session is one client session, with the broadcasts that it publishes.
