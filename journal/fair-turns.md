@@ -18,6 +18,8 @@ Equal turns are wrong for the herd itself: all its sessions would start a few na
 Holding the first names back until a session is drained would instead start 1.5 million names in one step. Long input of a session without broadcasts therefore waits for admission.
 One admission per cycle is stable for any length of input, which alternating with the other turns is not.
 
+A first start normally counts as evidence of its publisher. After a long wait for admission it does not, or a client that had crashed meanwhile would be announced for a lease.
+
 The bytes of a turn do not bound its time if names have many publishers, so a turn also ends after 16,384 steps over siblings.
 20 sessions with 1,000 watchers each first made the relay hold 1,037 MiB, mostly 32 KiB of unsent output per stream. A session's writers now share 1 MiB.
 
