@@ -74,6 +74,7 @@ type Table struct {
 
 	schedule
 	waitSchedule
+	heldStarts
 	budget
 	localState
 	drainState
@@ -123,6 +124,7 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 		config: config, clock: clock, lackedLiveSetsAt: timing.Never, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
 		store:   store{index: names.NewIndex(), freedGate: timing.Never},
 		origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*route{}, schedule: schedule{nextTimeout: timing.Infinity},
+		heldStarts: heldStarts{backlogEnd: timing.Never},
 	}
 	t.trees = tree.NewForest(clock, config.RelayID, !config.NoTransit)
 	t.createLocalRoute()
@@ -150,6 +152,7 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.Leases.Tick()
 	t.advanceDrain()
 	t.limitTombstoneBytes()
+	t.reviewHeldStarts()
 	t.compactNames(compactedNamesPerTick)
 	t.ApplyTimeouts()
 }
@@ -188,11 +191,12 @@ func (t *Table) ApplyTimeouts() {
 }
 
 // HasQueuedReviews reports whether ReleaseReviews has work.
-func (t *Table) HasQueuedReviews() bool { return len(t.queuedOrigins) > 0 }
+func (t *Table) HasQueuedReviews() bool { return len(t.queuedOrigins) > 0 || t.hasReleasedStarts() }
 
 // ReleaseReviews adds at most limit queued origins to the next Review, and returns their number. They have new distances or
-// timeouts. A failure can change every tree many times, and such changes coalesce while they wait.
+// timeouts. A failure can change every tree many times, and such changes coalesce while they wait. It also reports the starts whose hold has ended.
 func (t *Table) ReleaseReviews(limit int) (originCount int) {
+	t.reportReleasedStarts()
 	originCount = min(limit, len(t.queuedOrigins))
 	for _, o := range t.queuedOrigins[:originCount] {
 		o.isReviewQueued = false

@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+const (
+	backlogNameCount = 6000
+	backlogLateness  = 40 * time.Millisecond
+)
+
+// backlogMesh has an edge that applies the claims of older within 3 s, and those of newer within 12 s.
+type backlogMesh struct {
+	*nodetest.Mesh
+	older, newer, other, edge *nodetest.Relay
+}
+
+// startBacklog lets newer publish firstName, and then the last lateRivalCount names of older behind its own.
+func startBacklog(t *testing.T, lateness time.Duration, firstName string, lateRivalCount int) backlogMesh {
+	m := backlogMesh{Mesh: nodetest.NewMesh(t, 4)}
+	m.older, m.newer, m.other, m.edge = m.Relays[0], m.Relays[1], m.Relays[2], m.Relays[3]
+	m.AddLink(0, 3, true).Remote.ReadBytesPerSecond = 1_500_000 // runLateTicks grants a tenth of that.
+	m.AddLink(1, 3, true).Remote.ReadBytesPerSecond = 350_000
+	m.AddLink(2, 3, true)
+	runLateTicks(m.Mesh, lateness, 2*time.Second)
+	m.older.Publish(slices.Concat([]string{"contested"}, nodetest.GenerateNames(0, backlogNameCount))...)
+	runLateTicks(m.Mesh, lateness, timing.Tick)
+	ownNames := nodetest.GenerateNames(backlogNameCount, backlogNameCount-lateRivalCount)
+	m.newer.Publish(slices.Concat([]string{firstName}, ownNames, nodetest.GenerateNames(backlogNameCount-lateRivalCount, lateRivalCount))...)
+	return m
+}
+
+func TestLateClaimOfABacklogEndsNoName(t *testing.T) {
+	const rivalCount = 1000
+	m := startBacklog(t, backlogLateness, "contested", rivalCount)
+	runLateTicks(m.Mesh, backlogLateness, 16*time.Second)
+	require.Equal(t, 1+2*backlogNameCount-rivalCount, m.edge.CountAnnounced())
+	require.EqualValues(t, 1, m.edge.Announcer.GetStatistics().FaultEndCount, "only the first name has started before the backlog showed a rival")
+	require.Equal(t, m.newer.ID, m.edge.FindAnnounced(nodetest.GenerateNames(backlogNameCount-1, 1)[0]).GetOriginID())
+}
+
+func TestBacklogHoldsStartsOnlyAtALateRelayWithAContestedName(t *testing.T) {
+	for _, test := range []struct {
+		lateness  time.Duration
+		firstName string
+		isHeld    bool
+	}{{backlogLateness, "contested", true}, {backlogLateness, "uncontested", false}, {0, "contested", false}} {
+		m := startBacklog(t, test.lateness, test.firstName, 0)
+		runLateTicks(m.Mesh, test.lateness, 4*time.Second)
+		require.Equal(t, test.isHeld, m.edge.CountAnnounced() < backlogNameCount, "%+v", test)
+	}
+}
+
+func TestLocalAndLaterStartsPassHeldOnes(t *testing.T) {
+	m := startBacklog(t, backlogLateness, "contested", 0)
+	runLateTicks(m.Mesh, backlogLateness, time.Second)
+	m.edge.Publish("local")
+	require.NotNil(t, m.edge.FindAnnounced("local"))
+	runLateTicks(m.Mesh, backlogLateness, timing.NewPublicationAge)
+	m.other.Publish("later")
+	require.NotNil(t, m.edge.FindAnnounced("later"))
+	require.Less(t, m.edge.CountAnnounced(), backlogNameCount)
+}
+
+func TestHoldEndsWhenTheClaimsOfItsBacklogStop(t *testing.T) {
+	m := startBacklog(t, backlogLateness, "contested", 0)
+	runLateTicks(m.Mesh, backlogLateness, time.Second)
+	m.edge.GetEndpoint(m.newer).ReadBytesPerSecond = 1
+	runLateTicks(m.Mesh, backlogLateness, timing.FreshAge+time.Second)
+	require.Greater(t, m.edge.CountAnnounced(), backlogNameCount)
+}
