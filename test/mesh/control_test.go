@@ -7,9 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +106,24 @@ func TestDedicatedClientsHaveAConnectionEachAndViewersLeave(t *testing.T) {
 	run := measurements.Runs[0]
 	require.Equal(t, []int{2, 4, 5}, []int{run.DedicatedPublisherCount, run.DedicatedSubscriberCount, run.SubscriberSessionCount})
 	require.Less(t, measurements.Frames[0].Received, measurements.Frames[1].Received)
+}
+
+// The checker counts a publisher as live from the time of its event, so that must not precede the wait for its dial.
+func TestPreloadIssuesDedicatedPublishersAtTheRateOfItsDials(t *testing.T) {
+	t.Parallel()
+	const dialBurst, dialsPerCoreSecond, expectedDuration = 102, 100, 100 * time.Millisecond
+	lines := []string{`{"type":"relay","name":"a","version":2}`}
+	for index := range dialBurst + dialsPerCoreSecond*runtime.NumCPU()/int(time.Second/expectedDuration) {
+		lines = append(lines, fmt.Sprintf(`{"type":"publish","time_ms":-1,"relay":"a","name":"live/%d"}`, index))
+	}
+	lab := startLab(t, writeTrace(t, append(lines, `{"type":"end","time_ms":100}`)...), "--dedicated-publishers")
+	lab.requireSuccess(t)
+	_, recorded, _ := lab.readResults(t)
+	var times []time.Duration
+	for _, applied := range recorded.Applied {
+		if applied.Line <= len(lines) {
+			times = append(times, applied.Time)
+		}
+	}
+	require.Greater(t, slices.Max(times)-slices.Min(times), expectedDuration/2)
 }

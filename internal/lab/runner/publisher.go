@@ -65,16 +65,20 @@ func newPublisherSet(origin *relay, target *instance, hasPublishers bool) *publi
 	return s
 }
 
+// pacesPublishEvents reports whether each publish event waits for dialLimiter before it is issued. The checker counts a publisher
+// as live from its event, so it would take the takeover by one that the lab dials many seconds later for a false end.
+func (r *run) pacesPublishEvents() bool { return r.options.HasDedicatedPublishers && r.isInPreload() }
+
 // openSession uses quic-go if endpoint is nil.
 func (s *publisherSet) openSession(endpoint *quicloop.Endpoint) *publisherSession {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	opened := &publisherSession{moqclient.NewPublisher(), cancel}
 	// A later start must not wait, because its latency counts from its event.
-	isPaced := s.relay.run.isInPreload()
+	isPaced, hasWaited := s.relay.run.isInPreload(), s.relay.run.pacesPublishEvents()
 	s.sessions.Add(1)
 	s.relay.run.clients.Go(func() {
 		defer s.sessions.Done()
-		s.relay.run.runClient(ctx, s.target, client{publisher: opened.Publisher, endpoint: endpoint, serveSession: waitForSessionEnd, isPaced: isPaced})
+		s.relay.run.runClient(ctx, s.target, client{publisher: opened.Publisher, endpoint: endpoint, serveSession: waitForSessionEnd, isPaced: isPaced, hasWaited: hasWaited})
 	})
 	return opened
 }

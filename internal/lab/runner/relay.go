@@ -190,6 +190,11 @@ func (r *relay) applyBatch(batch []*trace.Event) error {
 		case -1:
 			count = len(batch)
 		}
+		if r.run.pacesPublishEvents() {
+			if count = 1; batch[0].Type == trace.Publish && r.run.dialLimiter.Wait(r.run.ctx) != nil {
+				return nil
+			}
+		}
 		r.applyClientEvents(batch[:count])
 		batch = batch[count:]
 	}
