@@ -15,7 +15,7 @@ func TestThreadLeavesItsProcessorAndKeepsItsAffinity(t *testing.T) {
 	defer runtime.UnlockOSThread()
 	var expected, actual unix.CPUSet
 	hasMoved := false
-	for attempt := 0; attempt < attemptCount && !(hasMoved && actual == expected); attempt++ {
+	for attempt := 0; attempt < attemptCount && (!hasMoved || actual != expected); attempt++ {
 		require.NoError(t, unix.SchedGetaffinity(0, &expected))
 		previous, _ := getProcessor()
 		leaveProcessor()

@@ -11,7 +11,7 @@ func TestLoopIsStarvedOnlyWhileItIsOverdueAndWaitsForAProcessor(t *testing.T) {
 	var m Migrator
 	m.SetDueTime(time.Second)
 	for _, step := range []struct {
-		nowMS, cpuMS time.Duration
+		nowMS, cpuMS int
 		isStarved    bool
 	}{
 		{1099, 10, false},
@@ -21,7 +21,7 @@ func TestLoopIsStarvedOnlyWhileItIsOverdueAndWaitsForAProcessor(t *testing.T) {
 		{1300, 100, false}, // It is catching up.
 		{1400, 104, true},
 	} {
-		isStarved := m.isStarved(step.nowMS*time.Millisecond, func() time.Duration { return step.cpuMS * time.Millisecond })
+		isStarved := m.isStarved(time.Duration(step.nowMS)*time.Millisecond, func() time.Duration { return time.Duration(step.cpuMS) * time.Millisecond })
 		require.Equal(t, step.isStarved, isStarved, "%+v", step)
 	}
 	m.SetDueTime(2 * time.Second)

@@ -79,7 +79,9 @@ func (o *origin) prolongsHold() bool {
 	return false
 }
 
-func (t *Table) hasReleasedStarts() bool { return t.backlogEnd == timing.Never && len(t.heldIndexes) > 0 }
+func (t *Table) hasReleasedStarts() bool {
+	return t.backlogEnd == timing.Never && len(t.heldIndexes) > 0
+}
 
 // reportReleasedStarts spends the visits that the round has left.
 func (t *Table) reportReleasedStarts() {

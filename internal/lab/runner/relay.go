@@ -191,8 +191,8 @@ func (r *relay) applyBatch(batch []*trace.Event) error {
 			count = len(batch)
 		}
 		if r.run.pacesPublishEvents() {
-			if count = 1; batch[0].Type == trace.Publish && r.run.dialLimiter.Wait(r.run.ctx) != nil {
-				return nil
+			if count = 1; batch[0].Type == trace.Publish {
+				_ = r.run.dialLimiter.Wait(r.run.ctx) // It fails only once the run has ended.
 			}
 		}
 		r.applyClientEvents(batch[:count])
