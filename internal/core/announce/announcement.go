@@ -26,6 +26,11 @@ type pendingEnd struct {
 	isFault bool
 }
 
+func (e *pendingEnd) countBytes() int {
+	const overheadBytes = 56
+	return overheadBytes + len(e.name)
+}
+
 // announcements exist only for the names that a watcher matches.
 type announcements struct {
 	slots names.Pool[announcement]
@@ -33,7 +38,9 @@ type announcements struct {
 	// slotHandles has, by Publication.Index, one more than the slot of an announced publication, or 0.
 	slotHandles []uint32
 	changeCount uint32
-	prefetchSum int // Never read. It keeps the loads whose cache misses should overlap.
+	// endBytes is the memory of ends, and unsentEndCount the sum of their watchers.
+	endBytes, unsentEndCount int
+	prefetchSum              int // Never read. It keeps the loads whose cache misses should overlap.
 }
 
 func (s *announcements) findSlot(publicationIndex uint32) (slot uint32, isFound bool) {
@@ -84,14 +91,20 @@ func (s *announcements) endSlot(slot uint32, p *claims.Publication, now timing.T
 		return false
 	}
 	ended.index, ended.isEnded = s.ends.AllocateValue(), true
-	*s.ends.GetValue(ended.index) = pendingEnd{name: p.GetName(), id: p.ID, endedAt: now, isFault: !p.IsEnded()}
+	end := s.ends.GetValue(ended.index)
+	*end = pendingEnd{name: p.GetName(), id: p.ID, endedAt: now, isFault: !p.IsEnded()}
+	s.endBytes, s.unsentEndCount = s.endBytes+end.countBytes(), s.unsentEndCount+int(ended.watcherCount)
 	return true
 }
 
 // releaseSlot follows the removal of slot from a watcher's active set.
 func (s *announcements) releaseSlot(slot uint32) {
 	released := s.slots.GetValue(slot)
-	if released.watcherCount--; released.watcherCount == 0 && released.isEnded {
+	if released.watcherCount--; !released.isEnded {
+		return
+	}
+	if s.unsentEndCount--; released.watcherCount == 0 {
+		s.endBytes -= s.ends.GetValue(released.index).countBytes()
 		s.ends.ReleaseValue(released.index)
 		s.slots.ReleaseValue(slot)
 	}

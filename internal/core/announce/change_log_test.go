@@ -14,11 +14,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func addSign(sign string, names []string) (events []string) {
+func prependToEach(prefix string, names []string) (results []string) {
 	for _, name := range names {
-		events = append(events, sign+name)
+		results = append(results, prefix+name)
 	}
-	return events
+	return results
 }
 
 // Each watcher has an encoder of its own, as in moq-lite-06, and the starts of two prefixes alternate.
@@ -37,12 +37,12 @@ func TestChangesTouchNoWatcherBeforeItsTurn(t *testing.T) {
 			require.Empty(t, watchers[index].ReadEvents())
 		}
 		byteCount = testsupport.MeasureAllocatedBytes(func() { r.Publish(names...) })
-		require.Equal(t, addSign("+", watched), watchers[0].ReadEvents())
+		require.Equal(t, prependToEach("+", watched), watchers[0].ReadEvents())
 		for _, w := range watchers {
 			w.AppendOutput(nil, 1<<30)
 		}
 		byteCount += testsupport.MeasureAllocatedBytes(func() { r.Unpublish(names...) })
-		require.Equal(t, addSign("-", watched), watchers[0].ReadEvents())
+		require.Equal(t, prependToEach("-", watched), watchers[0].ReadEvents())
 		return byteCount
 	}
 	require.Less(t, measureChanges(1+watcherCount)-measureChanges(1), watcherCount*maxBytesPerWatcher+nameCount*64)
@@ -65,10 +65,10 @@ func TestLogsOfAStalledWatcherAreBoundedByTheTable(t *testing.T) {
 		m.AdvanceTime(timing.Tick) // The table reuses its indexes after timing.Retention.
 		require.Len(t, fast.ReadEvents(), 2*batchSize)
 	}
-	require.InDelta(t, 50<<10, stalled.CountHeldBytes(), 45<<10)
+	require.Less(t, stalled.CountHeldBytes(), 128<<10)
 	events := stalled.ReadEvents()
 	m.AdvanceTime(time.Second)
-	require.Equal(t, append(addSign("-", first), addSign("+", names)...), append(events, stalled.ReadEvents()...))
+	require.Equal(t, append(prependToEach("-", first), prependToEach("+", names)...), append(events, stalled.ReadEvents()...))
 	require.True(t, r.Announcer.HasEndsDueBy(timing.Infinity))
 	r.Announcer.RemoveWatcher(removed.Watcher)
 	require.False(t, r.Announcer.HasEndsDueBy(timing.Infinity))
@@ -92,8 +92,24 @@ func TestStalledWatcherLearnsOfEachOriginThatABroadcastHasLeft(t *testing.T) {
 		p.Session.Close()
 		p = next
 	}
-	require.ElementsMatch(t, addSign("+", names), watcher.ReadEvents())
+	require.ElementsMatch(t, prependToEach("+", names), watcher.ReadEvents())
 	require.Equal(t, len(names), moveCounts[m.Relays[0].ID])
 	require.GreaterOrEqual(t, moveCounts[m.Relays[1].ID], len(names))
 	require.Less(t, moveCounts[m.Relays[1].ID], len(names)*moveCount/2, "repeated moves are dropped")
+}
+
+func TestStalledWatchersShareTheChargeForTheNamesOfTheirEnds(t *testing.T) {
+	const nameCount, paddingBytes = 200, 900
+	r, names := nodetest.NewMesh(t, 1).Relays[0], prependToEach(strings.Repeat("x", paddingBytes), nodetest.GenerateNames(0, nameCount))
+	watchers := []*nodetest.Watcher{r.AddWatcher(""), r.AddWatcher("")}
+	r.Publish(names...)
+	for _, w := range watchers {
+		require.Len(t, w.ReadEvents(), nameCount)
+	}
+	r.Unpublish(names...)
+	for index, w := range watchers {
+		require.InEpsilon(t, nameCount*paddingBytes/(len(watchers)-index), w.CountHeldBytes(), 0.25)
+		require.Len(t, w.ReadEvents(), nameCount)
+		require.Less(t, w.CountHeldBytes(), 4*nameCount)
+	}
 }

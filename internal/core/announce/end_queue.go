@@ -41,6 +41,13 @@ func (w *Watcher) HasUnreadEnds() bool {
 	return w.hasUnread(logMoves) || w.hasUnread(logFaultEnds) || w.hasUnread(logCleanEnds)
 }
 
+// countEndBytes estimates the watcher's part of the pending ends, which outlast the table's tombstones if it is slow.
+func (w *Watcher) countEndBytes() int {
+	a, maxCount := w.announcer, w.active.memberCount
+	endCount := min(len(w.listUnread(logFaultEnds, maxCount))+len(w.listUnread(logCleanEnds, maxCount)), maxCount, a.unsentEndCount)
+	return endCount * a.endBytes / max(a.unsentEndCount, 1)
+}
+
 // AppendEnds is the first half of AppendOutput, for a stream that has several watchers.
 func (w *Watcher) AppendEnds(output []byte, limit int) []byte {
 	w.recordDelivery()

@@ -75,7 +75,7 @@ func (w *Watcher) HasStarted(index uint32) bool {
 // CountHeldBytes estimates the memory that grows with the watcher's names and its backlog.
 func (w *Watcher) CountHeldBytes() int {
 	queueBytes := (cap(w.starts) + cap(w.heldStarts)) * indexRunBytes
-	return w.active.countBytes() + w.queued.countBytes() + queueBytes + w.group.countLogBytes(w) + w.config.Encoder.CountHeldBytes()
+	return w.active.countBytes() + w.queued.countBytes() + queueBytes + w.group.countLogBytes(w) + w.countEndBytes() + w.config.Encoder.CountHeldBytes()
 }
 
 // IterateStarted yields the members of set for which HasStarted holds. It visits the smaller of the two sets.
