@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -13,8 +14,10 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // pingFixture is a relay with one publisher of the name "live", in virtual time.
@@ -87,6 +90,20 @@ func TestEvidenceDoesNotOvertakeABacklogOfAnnouncements(t *testing.T) {
 		f.client.recordInputLocked(0, true)
 		require.Greater(t, f.client.evidence.drainedAt, backlogAt)
 	})
+}
+
+// Ping answers do not count during a backlog, because the relay does not know whether that has an end.
+func TestBacklogOfStartsEndsNoBroadcastOfItsSession(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		f := newPingFixture(t)
+		f.client.evidence.input.stream = &memoryStream{input: v1.AppendAnnounce(nil, true, []byte("other"), nil)}
+		f.client.evidence.input.readable.isRaised.Store(true)
+		if f.runTicks(int(timing.Lease/timing.Tick) + 2); f.mesh.Relays[0].FindAnnounced("live") == nil {
+			violation = errors.New("a broadcast has ended while its publisher answered each ping, and had only a start in its backlog")
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
