@@ -2,11 +2,13 @@ package media
 
 import (
 	"hash/crc32"
+	"iter"
 	"slices"
 )
 
 // When a publisher moves, its next publication continues the announcement. A Go publisher keeps its log. Any other has a new
 // unverified log at the new origin, with the same objects at the same positions, which the viewer splices to the previous one.
+// See objectSplice for MoQT, whose positions differ.
 
 // findContinuedProgress returns the latest unverified log of which the viewer has had an object
 // under another publication of the cursor's announcement, or nil.
@@ -36,26 +38,64 @@ func (o *Object) ComputeDigest() uint64 { return 1 + uint64(crc32.ChecksumIEEE(o
 
 // ComputeResumeDigest returns the Query.ResumeDigest from the node's cache. resumeGroup must not be 0.
 func (n *Node) ComputeResumeDigest(track Track, log LogID, resumeGroup uint64) uint64 {
-	if r := n.findReplica(track, log); r != nil {
-		if first := r.findEntry(Position{Group: resumeGroup - 1}); first != nil && first.Object != nil {
-			return first.Object.ComputeDigest()
+	r := n.findReplica(track, log)
+	if r == nil {
+		return 0
+	}
+	for record := range r.iterateGroup(resumeGroup - 1) {
+		if record.isFirstObject() {
+			return record.Object.ComputeDigest()
+		} else if !r.header.IsFromMoQT() {
+			break
 		}
 	}
 	return 0
 }
 
+// isFirstObject takes a record of an unverified log. Other subgroups of MoQT can overtake that object.
+func (r *Record) isFirstObject() bool { return r.Object != nil && r.getObjectID() == 0 }
+
+// iterateGroup yields the cached records that overlap a group.
+func (r *replica) iterateGroup(number uint64) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, rest := range r.stored.Intersect(RangeSet{{Position{Group: number}, Position{Group: number + 1}}}) {
+			for !rest.IsEmpty() {
+				record := &r.findEntry(rest.Start).Record
+				if rest.Start = record.Range.End; !yield(record) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // IsContradictedBy reports whether record is another object than the one that ResumeDigest describes, and so belongs to a new run.
 func (q Query) IsContradictedBy(record *Record) bool {
-	isCompared := q.ResumeDigest != 0 && record.Object != nil && record.Range.Start == Position{Group: q.ResumeGroup - 1}
+	isCompared := q.ResumeDigest != 0 && record.Range.Start.Group == q.ResumeGroup-1 && record.isFirstObject()
 	return isCompared && record.Object.ComputeDigest() != q.ResumeDigest
+}
+
+// hasReachedGroup also takes a MoQT publisher's statement of its largest object, which the log may lack.
+func (r *replica) hasReachedGroup(resumeGroup uint64) bool {
+	return r.head.HasReachedGroup(resumeGroup) || r.header.IsFromMoQT() && r.header.IsPartial && r.header.FirstGroup+1 >= resumeGroup
+}
+
+// isBehindMove reports whether the answer to q waits, because the publisher has started the
+// log unasked, and its previous origin may only have been faster. It then schedules a review.
+func (w *Writer) isBehindMove(q *query) bool {
+	r := w.replica
+	isBehind := q.Log != 0 && r.header.IsFromMoQT() && !r.hasEnded() && !r.hasReachedGroup(q.ResumeGroup)
+	return isBehind && r.node.now-r.startTime < MoveTimeout && !q.track.isDue(r.node.now+assumedHeadInterval)
 }
 
 // spliceLog decides whether r, whose progress is p, continues the log that the cursor's query has named.
 func (c *cursor) spliceLog(r *replica, p *progress) {
 	switch previous := c.findContinuedProgress(); {
 	case previous == nil || !r.header.IsUnverified:
-	case r.head.HasReachedGroup(c.question.ResumeGroup):
-		p.splicedLog = previous.header.ID
+	case r.hasReachedGroup(c.question.ResumeGroup):
+		if p.splicedLog = previous.header.ID; r.header.IsFromMoQT() || previous.header.IsFromMoQT() || previous.splice != nil {
+			c.joinSplice(p, previous)
+		}
 	default: // The groups have started again.
 		c.startNewRun()
 	}
@@ -64,7 +104,7 @@ func (c *cursor) spliceLog(r *replica, p *progress) {
 // startNewRun shows the cursor's publication under its own ID, which a further move continues only if the caller adopts it.
 func (c *cursor) startNewRun() {
 	if c.shownID = c.publication.ID; c.progress != nil {
-		c.splicedLog = 0
+		c.splicedLog, c.splice = 0, nil
 	}
 	if c.isFollowed {
 		c.viewer.shownID = c.shownID
@@ -81,13 +121,16 @@ func (c *cursor) isContinued() bool {
 // limitSplicedLogs ends the logs that c continues at the first group that it has itself.
 func (c *cursor) limitSplicedLogs(predecessors []*cursor) {
 	index := slices.IndexFunc(c.replica.blocks, func(b *block) bool {
-		return !b.start.IsBefore(c.start) && b.entries[0].Kind == RecordObject && b.entries[0].Range.Start.Index == 0
+		isObject := func(e entry) bool { return e.Object != nil }
+		first := slices.IndexFunc(b.entries, isObject) // It can follow a leading gap.
+		return !b.start.IsBefore(c.start) && first >= 0 && c.canReplaceGroupAt(&b.entries[first].Record)
 	})
 	for _, earlier := range predecessors {
-		if index < 0 || earlier.state != cursorReading || earlier.announcementNumber != c.announcementNumber {
+		isNewer := slices.Index(c.viewer.history, earlier.progress) > slices.Index(c.viewer.history, c.progress) // The name has returned to a previous session.
+		if index < 0 || earlier.state != cursorReading || earlier.announcementNumber != c.announcementNumber || isNewer {
 			continue
 		}
-		if first := c.replica.blocks[index].start; getLater(first, earlier.start).IsBefore(earlier.limit) {
+		if first := c.replica.blocks[index].start.GetGroupStart(); getLater(first, earlier.start).IsBefore(earlier.limit) {
 			earlier.lost.Remove(Range{first, Infinity})
 			earlier.setLimit(first)
 			c.viewer.track.requestReview()
@@ -102,8 +145,8 @@ func (c *cursor) hasPassedBeforeSplice(position Position) bool {
 	})
 }
 
-// hasGapAtSplice reports whether the log starts after the last position that the viewer has had of the previous one.
+// hasGapAtSplice reports whether the log starts after the last position that the viewer has had of the previous one. An objectSplice requests that gap.
 func (c *cursor) hasGapAtSplice() bool {
 	previous := c.viewer.findProgress(c.splicedLog)
-	return previous != nil && previous.passed[len(previous.passed)-1].End.IsBefore(c.start)
+	return previous != nil && c.splice == nil && previous.passed[len(previous.passed)-1].End.IsBefore(c.start)
 }

@@ -77,6 +77,7 @@ type progress struct {
 	// endedPublications are those of the log once its writer has stated that no other follows.
 	endedPublications []Publication
 	splicedLog        LogID         // The unverified log that this one continues after a move, or 0.
+	splice            *objectSplice // It is nil unless the log is part of one.
 	nextLog           *LogHeader    // A later log of the same publisher, or nil.
 	notice            *clientNotice // Of a takeover. Its writer may have it. It may be nil.
 	// supersededNotices are earlier notices that have yet to be revoked.

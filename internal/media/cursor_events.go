@@ -31,7 +31,7 @@ func (c *cursor) queueStart() {
 	if required, isFound := c.pending.FindOverlap(Range{c.getOptionalRange().End, Infinity}); isFound {
 		due.Start = required.Start
 	}
-	c.queueEvent(Event{Kind: EventStart, Range: due, Info: new(c.replica.describeLog())})
+	c.queueEvent(Event{Kind: EventStart, Range: due, Info: new(c.replica.describeLog()), IsSpliced: c.splicedLog != 0})
 }
 
 func (c *cursor) handleReady() {
@@ -75,7 +75,7 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 		if r.End == Infinity { // Another route or log may still supply the rest.
 			continue
 		}
-		if c.queueEvent(Event{Kind: kind, Range: r}); kind == EventLoss {
+		if c.queueEvent(Event{Kind: kind, Range: c.convertDroppedRange(r)}); kind == EventLoss {
 			c.reportedLossEnd = getLater(c.reportedLossEnd, r.End)
 		}
 	}
@@ -104,6 +104,7 @@ func (c *cursor) takeEvent() (event Event, isFound bool) {
 	event = c.events[0]
 	if c.events = removeAt(c.events, 0); event.Kind == EventStart {
 		c.reviewNotices()
+		c.requestMissedGroups()
 	}
 	return event, true
 }
@@ -148,10 +149,17 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	if c.retryCount = 0; !record.IsAssumed {
 		c.passed.addRecent(record.Range)
 		c.lost.Remove(record.Range)
-	} else if record.Range.Start == c.start {
+	} else if record.Range.Start == c.start && !c.lacksFirstGroup(&record) {
 		c.recordLeadingGap(record.Range)
 	}
-	return c.labelEvent(event), !c.isMuted && (!event.MayBeRepeated || !c.hasPassedBeforeSplice(record.Range.Start))
+	switch {
+	case c.isMuted:
+	case c.splice != nil:
+		isEvent = c.spliceRecord(&event, &record)
+	default:
+		isEvent = !event.MayBeRepeated || !c.hasPassedBeforeSplice(record.Range.Start)
+	}
+	return c.labelEvent(event), isEvent
 }
 
 // dropObject reports whether an object is not passed now, because the cursor is muted or has not passed its predecessor.

@@ -41,5 +41,6 @@ type Event struct {
 	OvertakesResults bool
 	IsRepeated       bool // The viewer has passed this object under an earlier ShownID.
 	MayBeRepeated    bool // The viewer has passed this position in another log, and one of the two is unverified.
+	IsSpliced        bool // For EventStart. The log continues the groups and indices of the previous one, after a move.
 	IsAssumed        bool // For EventEmpty. See Record.IsAssumed.
 }

@@ -86,6 +86,7 @@ func (s *Source) serveQuery(q *query) {
 	case q.IsRevocation():
 		s.handleRevocation(q.Query)
 		q.deliverReply(reply{refusal: Refusal{IsAbsent: true}})
+	case q.Kind == QueryCurrent && w != nil && w.isBehindMove(q):
 	case q.Kind == QueryCurrent && w != nil && (w.replica.header.ID != q.Log || !w.replica.hasEnded()):
 		w.expectSubscriber()
 		q.deliverReply(reply{replica: w.replica})

@@ -150,6 +150,9 @@ func (c *cursor) replayOpenGroups(wasInterrupted bool) {
 	if !c.viewer.config.ReplaysOpenGroups || !wasInterrupted && c.lastShownID == c.shownID {
 		return
 	}
+	if len(c.passed) > 0 { // The replay has the indices of this log alone.
+		c.splice = nil
+	}
 	for _, pending := range slices.Clone(c.pending) {
 		if replayed := (Range{pending.Start.GetGroupStart(), pending.Start}); c.passed.Covers(replayed) {
 			c.pending.Add(replayed)

@@ -44,7 +44,7 @@ type logWriter struct {
 // group is the state of one group at its origin.
 type group struct {
 	next                   media.Position
-	ids                    media.RangeSet // The latest object IDs, as indices of group 0.
+	ids                    media.RangeSet // The latest object IDs. See media.MakeIDRange.
 	endID                  uint64         // It follows the last object ID, if hasEnd is set.
 	markerCode             uint64
 	finishedSubgroups      []byte // See logObject.finished.
@@ -94,10 +94,6 @@ func (u *upstream) openGroup(number uint64) *group {
 	return g
 }
 
-func getIDRange(first, end uint64) media.Range {
-	return media.Range{Start: media.Position{Index: first}, End: media.Position{Index: end}}
-}
-
 // addObject also takes a status. finishesSubgroup says that FIN follows the object.
 func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 	id := o.Object.Object
@@ -116,7 +112,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 		u.logProblem("dropped an object", errLateObject)
 		return
 	}
-	if g.ids.Add(getIDRange(id, id+1)); len(g.ids) > media.MaxRanges {
+	if g.ids.Add(media.MakeIDRange(id, id+1)); len(g.ids) > media.MaxRanges {
 		g.ids = g.ids[1:]
 	}
 	if g.isClosed {
@@ -125,6 +121,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 	}
 	if g.lacksStart {
 		g.lacksStart, o.flags, u.isFirstGroupPartial = false, o.flags|flagFollowsUnknown, id > 0
+		u.writeLeadingGap(g, id)
 	}
 	if finishesSubgroup {
 		g.finishSubgroup(o.Subgroup)
@@ -149,7 +146,7 @@ func (u *upstream) reviewGroup(g *group) {
 	isSimple := g.streamCount == 1 && !g.hasDatagram && !u.hasSubgroups
 	switch {
 	case g.isClosed || u.isClosed:
-	case g.hasEnd && (g.endID == 0 || g.ids.Covers(getIDRange(0, g.endID))):
+	case g.hasEnd && (g.endID == 0 || g.ids.Covers(media.MakeIDRange(0, g.endID))):
 		g.isAbandoned = false
 		u.closeGroup(g, true)
 	case g.openCount > 0:
@@ -184,7 +181,8 @@ func (u *upstream) closeGroup(g *group, isFinal bool) {
 	} else {
 		u.writeRecord(record)
 	}
-	g.isClosed, g.isFinal, u.hasSimpleGroup = true, isFinal, u.hasSimpleGroup || g.streamCount == 1
+	isJoinedGroup := u.header.IsPartial && g.next.Group == u.firstGroup // Its other subgroups may have ended before the subscription.
+	g.isClosed, g.isFinal, u.hasSimpleGroup = true, isFinal, u.hasSimpleGroup || g.streamCount == 1 && !isJoinedGroup
 	u.unfinished = slices.DeleteFunc(u.unfinished, func(other *group) bool { return other == g })
 	u.finished = append(u.finished, g)
 	u.limitClosedGroups(maxClosedGroups)
@@ -214,9 +212,13 @@ func (u *upstream) settleGapsBefore(end uint64) {
 }
 
 // settleLog writes the last records. If isWhole is not set, it leaves positions without any, so that viewers get an unknown result.
-func (u *upstream) settleLog(isWhole, isCounted bool) {
+func (u *upstream) settleLog(isWhole, isCounted, mayMove bool) {
 	for len(u.unfinished) > 0 {
 		g := u.unfinished[0]
+		if isWhole && mayMove && g.openCount > 0 && g.next.Group+1 == u.endGroup && g.next.Index > 0 && !g.isLost {
+			u.unfinished = u.unfinished[1:] // The end of the log covers its rest. Viewers keep it open for the publisher's next origin.
+			continue
+		}
 		g.isLost = g.isLost || !isWhole && g.openCount > 0
 		u.closeGroup(g, isCounted)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
-	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -19,7 +18,7 @@ const (
 	flagDatagram       = 1 << iota
 	flagGroupEnd       // See moqt.Object.IsGroupEnd.
 	flagFirstObject    // Of its subgroup.
-	flagFollowsUnknown = lite.FlagFollowsUnknown
+	flagFollowsUnknown = media.FlagFollowsUnknown
 )
 
 // maxFinishedBytes keeps the metadata within what media allows beside moqt.MaxPropertiesBytes.

@@ -1,6 +1,8 @@
 package ietf
 
 import (
+	"math"
+
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
 )
@@ -43,6 +45,15 @@ func (u *upstream) writeRecord(record media.Record) {
 	}
 }
 
+// writeLeadingGap gives id, that of the first object of g after a move, the same index. Version 0.4 splices logs by index.
+func (u *upstream) writeLeadingGap(g *group, id uint64) {
+	if u.move.query.ResumeGroup != 0 && id > 0 {
+		start := g.next
+		g.next.Index = min(id, math.MaxInt32)
+		u.writeRecord(media.Record{Kind: media.RecordEmpty, Range: media.Range{Start: start, End: g.next}, Reason: media.EndFailed})
+	}
+}
+
 // openLog starts the log of an accepted track, unless that has been done.
 func (u *upstream) openLog() *media.Writer {
 	if u.writer == nil {
@@ -61,7 +72,7 @@ func (u *upstream) reviewMove() {
 		if u.writer == nil && !u.isClosed && !u.awaitsFill() {
 			u.openLog()
 		}
-	} else if !m.hasReachedGroup && u.isDue(u.startTime+drainTimeout) {
+	} else if !m.hasReachedGroup && u.isDue(u.startTime+media.MoveTimeout) {
 		if u.endGroup > 0 && u.endGroup < m.query.ResumeGroup {
 			u.restartRun()
 		}

@@ -133,6 +133,8 @@ func (d *subscription) holdEvent(event *media.Event) {
 		if d.recordLargest(o.Location); event.Range.End != d.info.Head {
 			return
 		}
+	} else if event.Kind == media.EventEmpty && event.Range.IsLeadingGap() {
+		return
 	}
 	d.sendAnswer()
 }

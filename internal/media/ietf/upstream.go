@@ -333,7 +333,7 @@ func (u *upstream) finishLog(isQuiet bool) {
 	case u.done.Code != moqt.DoneGoingAway && !hasLeft:
 		reason, code = media.EndFailed, convertError(u.done)
 	}
-	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput(), u.hasAllStreams())
+	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput(), u.hasAllStreams(), reason == media.EndLeft)
 	u.openLog().End(reason, uint64(code))
 	u.closeUpstream()
 }

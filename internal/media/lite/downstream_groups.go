@@ -32,6 +32,7 @@ type groupOutput struct {
 	isFromMoQT      bool
 	// assumedGroups are the groups of a MoQT log whose streams were finished without the publisher's statement of their end.
 	assumedGroups media.RangeSet
+	leadingGapEnd media.Position // See removeLeadingGap.
 }
 
 type outgoingGroup struct {
@@ -58,7 +59,10 @@ func (d *downstream) HandleTurn(maxBytes int) {
 			}
 			return
 		}
-		if maxBytes -= eventOverheadBytes; d.ranges != nil && d.handleRangeEvent(&event) {
+		if maxBytes -= eventOverheadBytes; d.output.removeLeadingGap(&event) {
+			continue
+		}
+		if d.ranges != nil && d.handleRangeEvent(&event) {
 			d.recordAssumedSpan(&event)
 			continue
 		}
@@ -90,8 +94,10 @@ func (d *downstream) HandleTurn(maxBytes int) {
 func (d *downstream) switchLog(start *media.Event) {
 	out := &d.output
 	if d.end.departure = nil; out.log != start.Log {
-		d.finishAssumedGroups(media.Infinity.Group)
-		out.assumedGroups, out.isFromMoQT = nil, isMoQTLog(start.Info)
+		if out.isFromMoQT = start.Info.IsFromMoQT(); !start.IsSpliced {
+			d.finishAssumedGroups(media.Infinity.Group)
+			out.assumedGroups, out.leadingGapEnd = nil, media.Position{}
+		}
 		d.session.endDelivery(out.log, true)
 		d.session.beginDelivery(d.track, start.Log)
 		out.log, out.mayBeRenumbered = start.Log, out.log != 0 && start.Range.Start.Group == 0
@@ -110,7 +116,7 @@ func (d *downstream) writeObject(event *media.Event) {
 	}
 	if next := position.Group + out.sequenceOffset; out.mayBeRenumbered && next+1 < out.endSequence || isNewRun && next < out.endSequence {
 		d.cancelGroups(media.Range{End: media.Infinity}, transport.CodeCancelled)
-		out.sequenceOffset = out.endSequence - position.Group
+		out.sequenceOffset, out.assumedGroups, out.leadingGapEnd = out.endSequence-position.Group, nil, media.Position{}
 	}
 	out.mayBeRenumbered = false
 	if len(out.assumedGroups) > 0 && !event.IsRepeated && out.assumedGroups.Contains(position) {

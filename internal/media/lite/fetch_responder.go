@@ -51,7 +51,7 @@ func (r *fetchResponder) HandleTurn(maxBytes int) {
 		case r.log == 0 && r.isOutdated(&event):
 		case event.Kind == media.EventStart:
 			r.handleStart(&event)
-		case event.Kind == media.EventObject && r.isFromMoQT && followsUnknownObjects(event.Object):
+		case event.Kind == media.EventObject && r.isFromMoQT && event.Object.FollowsUnknownObjects():
 			r.closeFetch(transport.CodeSourceDropped)
 		case event.Kind == media.EventObject && event.Range.Start == r.next:
 			maxBytes -= len(event.Object.Payload)
@@ -87,7 +87,7 @@ func (r *fetchResponder) handleStart(start *media.Event) {
 	case r.next.Group > max(info.Head.Group, info.FirstGroup), info.Head.Index == 0 && !info.IsPartial:
 		r.timer.SetDeadline(s.host.GetTime() + gapTimeout)
 	}
-	r.log, r.isFromMoQT = start.Log, isMoQTLog(info)
+	r.log, r.isFromMoQT = start.Log, info.IsFromMoQT()
 	r.encoder.switchLog(s, feedKey{r.track, r.served.Publication.ID}, info.Properties)
 }
 

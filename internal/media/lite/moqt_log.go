@@ -6,16 +6,15 @@ import (
 
 // A MoQT publisher need not state the end of a group, or supply its start. A stream of moq-lite states both.
 
-// FlagFollowsUnknown is set in the first byte of a MoQT object's extensions if the origin lacks the group's earlier objects.
-const FlagFollowsUnknown = 8
-
-func isMoQTLog(info *media.LogInfo) bool {
-	return info.IsUnverified && len(info.Properties.Extensions) > 0
-}
-
-// followsUnknownObjects takes an object of a MoQT log. Its ID follows the flags, and nothing precedes the ID 0.
-func followsUnknownObjects(object *media.Object) bool {
-	return len(object.Extensions) > 1 && object.Extensions[0]&FlagFollowsUnknown != 0 && object.Extensions[1] != 0
+// removeLeadingGap numbers the objects of a log's first group from 0, although earlier ones are unknown. It reports whether event is that gap.
+func (out *groupOutput) removeLeadingGap(event *media.Event) (isGap bool) {
+	start := &event.Range.Start
+	if isGap = event.Kind == media.EventEmpty && out.isFromMoQT && event.Range.IsLeadingGap(); isGap {
+		out.leadingGapEnd = event.Range.End
+	} else if start.Group == out.leadingGapEnd.Group && event.Kind != media.EventStart {
+		start.Index -= min(start.Index, out.leadingGapEnd.Index)
+	}
+	return isGap
 }
 
 // handleEmpty keeps the stream of the newest group open if its end is assumed, because a finished stream takes no further frame.

@@ -1,0 +1,163 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
+	"github.com/relaymesh/relaymesh/internal/wire/moqt"
+)
+
+// moqtMove has a viewer between two relays, and a session of one publisher at each. The first has accepted the subscription.
+type moqtMove struct {
+	moqtTrack
+	first   *moqtPeer
+	watcher *observer
+}
+
+func runOnMoQTMove(t *testing.T, run func(t *testing.T, m *moqtMove)) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays, hopID := versionMixes["v2"].startRelays(t, "first", "edge", "next"), moqt.Pair{Type: moqt.OptionHopID, Number: 77}
+		linkPath(t, relays...)
+		m := &moqtMove{moqtTrack: moqtTrack{edge: relays[1]}, watcher: relays[1].observeAll(), first: relays[0].connectMoQT(t, moqt.Draft18, hopID)}
+		m.viewer, m.publisher = relays[1].connectMoQT(t, moqt.Draft18), relays[2].connectMoQT(t, moqt.Draft18, hopID)
+		m.downstream = m.viewer.subscribeVideo("x", moqt.Parameters{})
+		m.first.publishNamespace("x")
+		m.first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+		m.downstream.expectMessage(moqt.TypeSubscribeOK)
+		run(t, m)
+	})
+}
+
+func (m *moqtMove) movePublisher(answer moqt.Message) {
+	m.publisher.publishNamespace("x")
+	m.upstream = m.publisher.acceptRequest(moqt.TypeSubscribe)
+	m.upstream.sendMessage(answer)
+}
+
+func (m *moqtMove) moveWithoutFill(answer moqt.Message) {
+	m.movePublisher(answer)
+	m.publisher.acceptRequest(moqt.TypeFetch).Refuse(moqt.ErrorNotSupported)
+}
+
+func TestMoQTPublisherThatRefusesTheFillMovesWithoutARestart(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		m.moveWithoutFill(makeAnswerWithLargest(0, 1))
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 2, 3, 4)
+		m.viewer.waitForObjects("0/0 #2 0.2", "0/0 #3 0.3", "0/0 #4 0.4")
+		time.Sleep(settleDelay)
+		assert.Equal(t, []string{active}, m.watcher.getEvents("x"))
+	})
+}
+
+func TestMoQTPublisherThatUsesPublishMovesWithinAGroup(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		publish := makeMoQTRequest(moqt.TypePublish, "x", "video")
+		publish.Parameters.Largest = &moqt.Location{Object: 1}
+		m.publisher.openRequest(publish)
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 2, 3, 4)
+		subscribed, _ := m.viewer.listDeliveries()
+		assert.Equal(t, []string{"0/0 #2 0.2", "0/0 #3 0.3", "0/0 #4 0.4"}, subscribed)
+	})
+}
+
+func TestMoQTPublisherWithALaggingSubgroupMovesWithoutALoss(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 2)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #2 0.2")
+		m.movePublisher(makeAnswerWithLargest(0, 2))
+		lagging := makeMoQTObject(0, 1)
+		lagging.Subgroup = 1
+		m.sendFill(t, makeMoQTObject(0, 0), lagging, makeMoQTObject(0, 2))
+		subscribed, _ := m.viewer.listDeliveries()
+		assert.Equal(t, []string{"0/1 #1 0.1"}, subscribed)
+	})
+}
+
+func TestMoQTPublisherIsAskedForTheGroupsOfItsOutage(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		m.movePublisher(makeAnswerWithLargest(3, 0))
+		m.sendFill(t, makeMoQTObject(3, 0))
+		m.viewer.waitForObjects("3/0 #0 3.0")
+		backfill := m.publisher.acceptRequest(moqt.TypeFetch).Message
+		assert.Equal(t, makeMoQTFetch("x", 0, 2).Parameters.Filter, backfill.Parameters.Filter)
+		require.NoError(t, m.publisher.SendFetched(backfill.RequestID, makeMoQTObject(0, 0), makeMoQTObject(0, 1), makeMoQTObject(2, 0)))
+		m.viewer.waitForObjects("0/0 #1 0.1", "0/0 FIN", "2/0 #0 2.0", "2/0 FIN")
+	})
+}
+
+func TestGapBetweenTwoMoQTLogsWithoutAFillIsReported(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		m.moveWithoutFill(makeAnswerWithLargest(0, 3))
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 4).Close())
+		m.viewer.waitForObjects("0/0 reset", "0/0 #4 0.4", "0/0 FIN")
+		m.finishTrack(1)
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError)
+	})
+}
+
+func TestMoQTPublisherThatRepeatsAnIDWithAnotherPayloadDoesNotContinue(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1, 2)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1", "0/0 #2 0.2")
+		m.moveWithoutFill(makeAnswerWithLargest(0, 0))
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{}).WriteObject(moqt.Object{Location: moqt.Location{Object: 1}, Payload: []byte("other")}))
+		assert.Contains(t, m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError).Reason, "restarted")
+	})
+}
+
+func TestMoQTPublishThatIsBehindItsPreviousSessionContinues(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		frames := m.edge.subscribeVideo("x")
+		m.first.writeSubgroup(moqt.Subgroup{Group: 1}, 0)
+		m.viewer.waitForObjects("1/0 #0 1.0")
+		m.publisher.openRequest(makeMoQTRequest(moqt.TypePublish, "x", "video"))
+		time.Sleep(time.Second)
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0, 1)
+		m.viewer.waitForObjects("1/0 #1 1.1")
+		time.Sleep(settleDelay)
+		assert.Equal(t, []moqclient.Frame{{Group: 1, Payload: []byte("1.0")}, {Group: 1, Index: 1, Payload: []byte("1.1")}}, frames.getFrames())
+	})
+}
+
+func TestMoQTGroupWhoseEndIsAssumedContinuesForALiteViewerAfterAMove(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		frames := m.edge.subscribeVideo("x")
+		require.NoError(t, m.first.writeSubgroup(moqt.Subgroup{}, 0).Close())
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 FIN")
+		m.movePublisher(makeAnswerWithLargest(0, 0))
+		m.sendFill(t, makeMoQTObject(0, 0))
+		m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
+		waitUntilEqual(t, 2, func() int { return len(frames.getFrames()) })
+	})
+}
+
+// Version 0.4 splices by index, so it needs the object with the ID 2 at the index 2. A new viewer of moq-lite needs a frame 0.
+func TestMovedMoQTLogWithoutAFillKeepsItsIndices(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		m.moveWithoutFill(makeAnswerWithLargest(0, 1))
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 2)
+		m.viewer.waitForObjects("0/0 #2 0.2")
+		answer := connectRecordClient(t, m.edge.GetClientAddress()).exchangeMessage(makeQuery(1, "x", "video"))
+		assert.Equal(t, media.Position{Index: 3}, answer.(media.Answer).Log.Head)
+		frames := m.edge.subscribeVideo("x")
+		waitUntilEqual(t, []moqclient.Frame{{Payload: []byte("0.2")}}, frames.getFrames)
+		status := m.viewer.openRequest(makeMoQTRequest(moqt.TypeTrackStatus, "x", "video")).expectMessage(moqt.TypeRequestOK)
+		assert.Equal(t, &moqt.Location{Object: 2}, status.Parameters.Largest)
+	})
+}

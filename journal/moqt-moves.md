@@ -1,0 +1,30 @@
+# Splicing the logs of a MoQT publisher
+
+**Problem.** Two origins give one object different indices if subgroups lag, or if the second lacks the start of the group. [Four cases](bugs/moqt-move-spliced-by-arrival.md) showed it.
+The invariant: each viewer gets each object once, in its group, or its result reports a loss.
+
+| Option | Outcome |
+| --- | --- |
+| Each viewer records every ID that it passes | Up to 32 KiB per viewer and group with sparse IDs, and work for each frame without any move. Not built. |
+| Each adapter removes repeated IDs | Three implementations, and the Go package does not know which log is behind. Not built. |
+| The origin fills from the viewer's group | It knows only the first viewer's, and the publisher of the cases answers any fill with its newest group. Not built. |
+| **The cursor reads the IDs from the previous log's cache, at the move** | Chosen. A viewer without a move has one more nil check per record. |
+
+The groups of an outage are requested only after the previous log has had its turn. At once, a publisher without FETCH would refuse groups that the old origin was about to deliver.
+
+**Version 0.4** splices by index. Its origin restarted the name for a partial group, which was at least honest. Without that restart it would have passed wrong objects.
+So the origin puts the first object at the index of its ID, behind an abandoned empty record: 0.4 then continues exactly with one subgroup, and resets a moq-lite group that has a gap.
+An origin cannot tell that a PUBLISH follows a move, so viewers at 0.4 keep their bug there, and with lagging subgroups.
+
+## Wrong guesses
+
+The seeded test found these after the four cases had passed.
+
+| Guess | What showed it |
+| --- | --- |
+| Only a log that returns replays its open groups | Every new log of a Go viewer takes that path, so dropping the splice there dropped it always. |
+| A spliced log is the newest | When a PUBLISH ends, the name returns to an idle earlier session, whose cursor cut off the end of the track. |
+| A group with one stream shows a track without subgroups | The other streams of a log's first group can have ended before it. The next group was then closed early. |
+
+**What remains.** An old origin assumes a group's end after 0.5 s of silence. If a subgroup lags by more than a whole group when the publisher falls silent, its object is not
+requested, and the result is `unverified` (2 of 500 schedules that had groups of two objects).
