@@ -29,6 +29,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [One rule for publishers](publisher-confirmation.md)
 - [Takeovers without wall clocks, and the rules that remain](takeover-rules.md)
 - [A move is no restart](publisher-moves.md)
+- [Splicing the logs of a MoQT publisher](moqt-moves.md)
 - [Standbys, drains and healed links](standbys-and-drains.md)
 - [Client hand-over, and a lease for Watch](client-handover.md)
 - [Where a drain sends its clients](drain-steering.md)
