@@ -151,6 +151,9 @@ func (s *Session) HandleProgress(id SubscriptionID) {
 	}
 }
 
+// HasRequested reports whether this side has opened or reserved the subscription id, which may have ended.
+func (s *Session) HasRequested(id SubscriptionID) bool { return id <= s.lastUpstreamID }
+
 // GetUpstreamBroadcast returns the broadcast of one of this side's subscriptions, or "" unless that is open.
 func (s *Session) GetUpstreamBroadcast(id SubscriptionID) string {
 	if u := s.upstreams[id]; u != nil {

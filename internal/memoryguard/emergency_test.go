@@ -23,7 +23,7 @@ func TestEmergencyEndsIfFragmentationCausesIt(t *testing.T) {
 	var sessionMemory atomic.Pointer[[]*[1024]byte]
 	sessionMemory.Store(new(objects))
 	runtime.GC()
-	guard := New(int64(readUsage().usedBytes/0.8), func(int64) bool { return false }, func(float64) { sessionMemory.Store(nil) })
+	guard := New(int64(readUsage().usedBytes/0.8), func(int64) bool { return false }, func(float64, int64) { sessionMemory.Store(nil) })
 	require.Less(t, readUsage().liveBytes, sheddingLiveShare*guard.limit)
 	require.Eventually(t, guard.IsInEmergency, time.Second, minCheckInterval)
 

@@ -62,7 +62,7 @@ var ReadLimit = sync.OnceValue(func() int64 {
 type Guard struct {
 	limit              float64
 	shedHeavySessions  func(excessBytes int64) bool
-	shedNewestSessions func(fraction float64)
+	shedNewestSessions func(fraction float64, excessBytes int64)
 
 	isShort atomic.Bool
 	// checkTime is when IsInEmergency last set isInEmergency, in nanoseconds since startTime.
@@ -74,7 +74,8 @@ type Guard struct {
 // New returns a guard that does nothing unless limitBytes is positive. When memory is short, it calls shedHeavySessions,
 // which reports whether it has closed sessions that held a good part of excessBytes. If there are none
 // and live memory keeps growing or collections free too little, it calls shedNewestSessions with the fraction of the sessions to close.
-func New(limitBytes int64, shedHeavySessions func(excessBytes int64) bool, shedNewestSessions func(fraction float64)) *Guard {
+// That closes none unless they hold a good part of excessBytes, which is 0 once the excess has lasted for maxCollectionInterval.
+func New(limitBytes int64, shedHeavySessions func(excessBytes int64) bool, shedNewestSessions func(fraction float64, excessBytes int64)) *Guard {
 	return &Guard{limit: float64(limitBytes), shedHeavySessions: shedHeavySessions, shedNewestSessions: shedNewestSessions, startTime: time.Now()}
 }
 
@@ -145,12 +146,13 @@ func (g *Guard) handleShortage(ctx context.Context, policy *sheddingPolicy, curr
 	}
 	if !shedHeavySessions(heldBytes) {
 		runtime.GC()
-		if liveBytes := policy.getRetainedBytes(current, readUsage()); !shedHeavySessions(liveBytes) {
+		liveBytes := policy.getRetainedBytes(current, readUsage())
+		if excessBytes := policy.getRecentExcess(liveBytes, time.Now()); !shedHeavySessions(liveBytes) {
 			fraction := policy.getFraction(liveBytes)
 			if fraction == 0 {
 				return
 			}
-			g.shedNewestSessions(fraction)
+			g.shedNewestSessions(fraction, excessBytes)
 		}
 	}
 	wait.Sleep(ctx, releaseDelay)
@@ -164,6 +166,21 @@ type sheddingPolicy struct {
 	lastFraction, lastLiveBytes float64
 	// futileCount is the number of consecutive collections after an overrun that have missed the collector's limit.
 	futileCount int
+	// excessTime is since when each collection has left too much, or the zero value.
+	excessTime time.Time
+}
+
+// getRecentExcess returns 0 for a lasting excess. A burst of frames causes a short one, which closing small sessions does not reduce.
+func (p *sheddingPolicy) getRecentExcess(liveBytes float64, now time.Time) int64 {
+	switch {
+	case liveBytes <= sheddingLiveShare*p.limit:
+		p.excessTime = time.Time{}
+	case p.excessTime.IsZero():
+		p.excessTime = now
+	case now.Sub(p.excessTime) >= maxCollectionInterval:
+		return 0
+	}
+	return int64(liveBytes - reliefShare*p.limit)
 }
 
 // getRetainedBytes returns the memory that only shedding can free, given the usage before and after a collection. That is the

@@ -2,6 +2,7 @@ package memoryguard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -20,5 +21,12 @@ func TestSheddingGrowsOnlyWhileMemoryDoes(t *testing.T) {
 		{66, 1.0 / 16},
 	} {
 		assert.Equal(t, step.expected, policy.getFraction(step.liveBytes), "step %d", index)
+	}
+}
+
+func TestOnlyALastingExcessClosesSessionsThatHoldLittleOfIt(t *testing.T) {
+	policy := sheddingPolicy{limit: 100}
+	for second, step := range []struct{ liveBytes, expected float64 }{{70, 30}, {70, 30}, {60, 20}, {70, 30}, {70, 30}, {70, 0}} {
+		assert.EqualValues(t, step.expected, policy.getRecentExcess(step.liveBytes, time.Unix(int64(second), 0)), "second %d", second)
 	}
 }

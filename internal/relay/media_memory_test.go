@@ -150,14 +150,14 @@ func TestEstablishedSubscriptionIsReroutedThroughAFullRelay(t *testing.T) {
 	})
 }
 
-func TestLargeFramesFromAPeerWaitForMemoryAndSpareAnotherTenant(t *testing.T) {
-	virtualnet.RunTest(t, func(t *testing.T) {
+func TestLargeFramesWaitForMemoryAndSpareAnotherTenant(t *testing.T) {
+	runVirtualCases(t, map[string]bool{"from a peer": false, "from a publisher": true}, func(t *testing.T, isPublisherAtEdge bool) {
 		const trackCount, frameBytes = 8, 7 << 20
 		origin, edge := startRelay(t, "origin"), startRelay(t, "edge", withLimits(func(limits *config.Limits) { limits.MaxCacheMiB = 192 }))
 		linkPath(t, origin, edge)
 		origin.publishNames("live", "established/x")
-		isDue := make(chan struct{})
-		require.NoError(t, connectClient(t, origin.GetClientAddress()).Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
+		isDue, publisher := make(chan struct{}), connectClient(t, map[bool]*testRelay{false: origin, true: edge}[isPublisherAtEdge].GetClientAddress())
+		require.NoError(t, publisher.Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
 			if err := track.WriteFrame(nil); err != nil {
 				return err
 			}

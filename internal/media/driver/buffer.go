@@ -7,8 +7,10 @@ import (
 
 const (
 	minBufferBytes = 64
-	// Above maxPooledBytes a buffer has a quarter to spare, so that the largest frame does not need twice its size.
-	maxPooledBytes = 8 << 20
+	// maxPooledBytes is low because a pool keeps the peak of each size, which no limit counts.
+	maxPooledBytes = 256 << 10
+	// Above maxDoubledBytes a buffer has a quarter to spare, so that the largest frame does not need twice its size.
+	maxDoubledBytes = 8 << 20
 )
 
 // bufferPools[n] holds *[]byte of capacity 1<<n.
@@ -16,7 +18,7 @@ var bufferPools [bits.UintSize]sync.Pool
 
 // takeBuffer returns an empty buffer whose capacity is at least byteCount, and less than twice that.
 func takeBuffer(byteCount int) *[]byte {
-	if byteCount > maxPooledBytes {
+	if byteCount > maxDoubledBytes {
 		return new(make([]byte, 0, byteCount+byteCount/4))
 	}
 	sizeClass := bits.Len(uint(max(byteCount, minBufferBytes) - 1))

@@ -54,7 +54,7 @@ func (m *memoryState) getSheddableBytes() int {
 	for stream := range m.heavyInputs {
 		if stream.session.isClosed {
 			delete(m.heavyInputs, stream)
-		} else {
+		} else if _, isCounted := m.heavySessions[stream.session]; !isCounted {
 			byteCount += stream.heldBytes
 		}
 	}
@@ -80,18 +80,33 @@ func (l *Loop) listHolders() (holders []holder) {
 			}})
 		}
 	}
-	for s, evictedBytes := range clientBytes {
-		holders = append(holders, holder{tenantKey{s.config.Tenant, true}, s.heldBytes + evictedBytes, false, func() int { return s.shedSession(evictedBytes) }})
-	}
+	inputBytes := map[*Session]int{}
 	for stream := range m.heavyInputs {
-		broadcast, heldBytes := stream.transfer.GetBroadcast(), stream.heldBytes
-		holders = append(holders, holder{tenantKey{name: m.GetTenant(broadcast)}, heldBytes, true, func() int {
-			stream.transfer.Shed(stream)
-			m.OnShedInput(broadcast)
-			return heldBytes
-		}})
+		holders = append(holders, m.makeInputHolder(stream))
+		inputBytes[stream.session] += stream.heldBytes
+	}
+	for s, evictedBytes := range clientBytes {
+		if otherBytes := s.heldBytes + evictedBytes - inputBytes[s]; otherBytes > inputBytes[s] { // A publisher that is only fast keeps its session.
+			holders = append(holders, holder{tenantKey{s.config.Tenant, true}, otherBytes, false, func() int { return s.shedSession(evictedBytes) }})
+		}
 	}
 	return holders
+}
+
+func (m *memoryState) makeInputHolder(stream *Stream) holder {
+	broadcast, heldBytes, s := stream.transfer.GetBroadcast(), stream.heldBytes, stream.session
+	tenant := tenantKey{s.config.Tenant, true}
+	if !s.config.IsClient {
+		tenant = tenantKey{name: m.GetTenant(broadcast)}
+	}
+	return holder{tenant, heldBytes, true, func() int {
+		if s.isClosed {
+			return 0
+		}
+		stream.transfer.Shed(stream)
+		m.OnShedInput(broadcast)
+		return heldBytes
+	}}
 }
 
 // shedSession closes a session with a share of evictedBytes, unless its protocol releases half of what it holds.

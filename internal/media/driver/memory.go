@@ -8,8 +8,9 @@ const (
 	chunkBytes        = 64
 	// maxSharedBacklogBytes is the backlog of a stream behind which payloads count, since the cache may evict them first.
 	maxSharedBacklogBytes = 256 << 10
-	// minHeavyBytes is the memory from which a session can be closed for it, or an InputTransfer shed.
-	minHeavyBytes = 64 << 10
+	// minHeavyBytes is the memory from which a session can be closed for it, and minHeavyInputBytes that of a stream with an InputTransfer.
+	minHeavyBytes      = 64 << 10
+	minHeavyInputBytes = 32 << 10
 )
 
 // memoryState counts the memory that the remote sides of a loop's sessions make it hold: incomplete input, unsent output and the state of protocols.
@@ -17,7 +18,7 @@ type memoryState struct {
 	HeldLimit
 	heldBytes     int
 	heavySessions map[*Session]struct{} // The open sessions of clients with at least minHeavyBytes. Nil without a limit.
-	heavyInputs   map[*Stream]struct{}  // Likewise, the streams of other sessions that have an InputTransfer.
+	heavyInputs   map[*Stream]struct{}  // Likewise, the streams that have an InputTransfer.
 	queuedPayloads
 }
 
@@ -37,7 +38,7 @@ type MemoryReleaser interface {
 	ReleaseMemory()
 }
 
-// InputTransfer is the subscription for which a relay sends a stream.
+// InputTransfer is the subscription for which the remote side sends a stream.
 type InputTransfer interface {
 	// GetBroadcast returns "" if the subscription has ended.
 	GetBroadcast() string
@@ -45,15 +46,11 @@ type InputTransfer interface {
 	Shed(stream *Stream)
 }
 
-// SetTransfer lets the limit of held bytes apply to the input of a stream whose session is never closed for it.
-func (s *Stream) SetTransfer(transfer InputTransfer) {
-	if !s.session.config.IsClient {
-		s.transfer = transfer
-	}
-}
+// SetTransfer lets the loop shed transfer for the input of the stream, in place of the session. It must precede the first frame.
+func (s *Stream) SetTransfer(transfer InputTransfer) { s.transfer = transfer }
 
 // LimitHeldBytes makes the loop shed from the tenants that hold the most while GetHeldBytes exceeds limit.MaxBytes.
-// It closes the session of a client, and ends single subscriptions of a relay in both directions. It must precede the first Post.
+// It sheds an InputTransfer or the flow of a relay, or closes the session of a client. It must precede the first Post.
 func (l *Loop) LimitHeldBytes(limit HeldLimit) {
 	l.memory = memoryState{
 		HeldLimit: limit, heavySessions: map[*Session]struct{}{}, heavyInputs: map[*Stream]struct{}{},
@@ -77,15 +74,15 @@ func (s *Session) AddHeldBytes(byteCount int) {
 	}
 	m := &s.loop.memory
 	if m.heldBytes += byteCount; s.config.IsClient {
-		updateHeavySet(m.heavySessions, s, s.heldBytes, s.heldBytes+byteCount)
+		updateHeavySet(m.heavySessions, s, s.heldBytes >= minHeavyBytes, s.heldBytes+byteCount >= minHeavyBytes)
 	}
 	s.heldBytes += byteCount
 }
 
-// updateHeavySet keeps element in set while it holds at least minHeavyBytes. set may be nil.
-func updateHeavySet[E comparable](set map[E]struct{}, element E, previousBytes, heldBytes int) {
-	switch isHeavy := heldBytes >= minHeavyBytes; {
-	case isHeavy == (previousBytes >= minHeavyBytes) || set == nil:
+// updateHeavySet keeps element in set while it is heavy. set may be nil.
+func updateHeavySet[E comparable](set map[E]struct{}, element E, wasHeavy, isHeavy bool) {
+	switch {
+	case isHeavy == wasHeavy || set == nil:
 	case isHeavy:
 		set[element] = struct{}{}
 	default:
@@ -108,7 +105,7 @@ func (s *Stream) updateHeldBytes() {
 		heldBytes += queuedStreamBytes
 	}
 	if s.session.AddHeldBytes(heldBytes - s.heldBytes); s.transfer != nil {
-		updateHeavySet(s.session.loop.memory.heavyInputs, s, s.heldBytes, heldBytes)
+		updateHeavySet(s.session.loop.memory.heavyInputs, s, s.heldBytes >= minHeavyInputBytes, heldBytes >= minHeavyInputBytes)
 	}
 	s.heldBytes = heldBytes
 }

@@ -108,9 +108,7 @@ func (p *Protocol) HandleGroup(stream *driver.Stream, header v1.Group) {
 	case header.SubscribeID != SubscribeID:
 		stream.Reset(transport.CodeCancelled)
 	case header.Sequence != 0:
-		r := &receiver{protocol: p}
-		stream.SetTransfer(r)
-		stream.SetReader(r)
+		stream.SetReader(&receiver{protocol: p})
 	case p.controlInput != nil:
 		p.failSession(errors.New("second stream of media messages, expected one"))
 	default:

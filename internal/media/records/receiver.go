@@ -22,7 +22,7 @@ type receiver struct {
 func (r *receiver) HandleReadable(stream *driver.Stream) {
 	for {
 		data, readErr := stream.Peek()
-		byteCount, err := r.readFrame(data)
+		byteCount, err := r.readFrame(stream, data)
 		if errors.Is(err, v1.ErrIncomplete) {
 			if len(data) > 0 {
 				r.protocol.neighbor.HandleProgress(r.subscription)
@@ -51,10 +51,12 @@ func (r *receiver) Shed(stream *driver.Stream) {
 	driver.DiscardInput(stream)
 }
 
-func (r *receiver) readFrame(data []byte) (byteCount int, err error) {
+func (r *receiver) readFrame(stream *driver.Stream, data []byte) (byteCount int, err error) {
 	if !r.hasHeader {
 		r.subscription, byteCount, err = mediawire.ParseStreamHeader(data)
-		r.hasHeader = err == nil
+		if r.hasHeader = err == nil; r.hasHeader && r.protocol.neighbor.HasRequested(r.subscription) {
+			stream.SetTransfer(r)
+		}
 		return byteCount, err
 	}
 	record, byteCount, err := mediawire.ParseRecord(data)

@@ -24,7 +24,7 @@ const (
 	largeWriteBytes    = 72 << 10
 	// minHeavyBytes is well above what a viewer or an ordinary publisher holds.
 	minHeavyBytes = 256 << 10
-	// Heavy sessions are the cause of a shortage if they hold at least one part in maxExcessRatio of the excess.
+	// Sessions are the cause of a shortage if they hold at least one part in maxExcessRatio of the excess.
 	// A tenant has no part in it if another one holds maxExcessRatio times as much.
 	maxExcessRatio = 8
 	// While memory is short, a credential's broadcasts may grow only to one part in tableShareDivisor of it.
@@ -96,8 +96,8 @@ func (l *Listener) shedHeavySessions(excessBytes int64) bool {
 	return len(selected) > 0
 }
 
-func (l *Listener) shedNewestSessions(fraction float64) {
-	l.shedCandidates(selectNewestSessions(l.listCandidates(), fraction))
+func (l *Listener) shedNewestSessions(fraction float64, excessBytes int64) {
+	l.shedCandidates(selectNewestSessions(l.listCandidates(), fraction, excessBytes))
 }
 
 // selectHeavySessions returns the heavy sessions of the tenants that hold the most in those, up to excessBytes.
@@ -118,9 +118,12 @@ func selectHeavySessions(candidates []candidate, excessBytes int64) (selected []
 
 // selectNewestSessions returns fraction of the candidates' memory, but never the last one: the
 // connections without a session, and then the newest sessions of the tenants that have the most memory.
-func selectNewestSessions(candidates []candidate, fraction float64) (selected []candidate) {
+func selectNewestSessions(candidates []candidate, fraction float64, excessBytes int64) (selected []candidate) {
 	getBytes := func(c candidate) int64 { return c.heldBytes + c.admittedBytes }
 	ranked, totalBytes := rankCandidates(candidates, getBytes)
+	if totalBytes*maxExcessRatio < excessBytes {
+		return nil
+	}
 	remainingBytes := fraction * float64(totalBytes)
 	for _, hasSession := range []bool{false, true} {
 		for _, r := range ranked {

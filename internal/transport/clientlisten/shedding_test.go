@@ -31,12 +31,16 @@ func countByTenant(candidates []candidate) map[any]int {
 
 func TestSheddingSelectsTheCredentialWithTheMostMemory(t *testing.T) {
 	candidates := makeCandidates(makeSessions("cause", 20, 200<<10), makeSessions("shop", 40, watcherBytes))
-	require.Equal(t, map[any]int{"cause": 7}, countByTenant(selectNewestSessions(candidates, 1.0/4)))
+	require.Equal(t, map[any]int{"cause": 7}, countByTenant(selectNewestSessions(candidates, 1.0/4, 0)))
 }
 
 func TestSheddingSelectsConnectionsWithoutASessionAndThenTheNewestOfSmallTenants(t *testing.T) {
 	candidates := makeCandidates(makeSessions(nil, 1, 0), makeSessions("old", 1, 60<<10), makeSessions("new", 1, 0), makeSessions("newest", 1, 0))
-	require.Equal(t, map[any]int{nil: 1, "newest": 1}, countByTenant(selectNewestSessions(candidates, 1.0/4)))
+	require.Equal(t, map[any]int{nil: 1, "newest": 1}, countByTenant(selectNewestSessions(candidates, 1.0/4, 0)))
+}
+
+func TestSheddingSparesSessionsThatHoldLittleOfTheExcess(t *testing.T) {
+	require.Empty(t, selectNewestSessions(makeCandidates(makeSessions("shop", 40, watcherBytes)), 1.0/4, 64<<20))
 }
 
 func TestHeavySessionOfASmallTenantOutlastsThoseOfTheCause(t *testing.T) {
