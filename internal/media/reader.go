@@ -197,8 +197,11 @@ func (d *reader) skipEvictedGroups() {
 	}
 }
 
-// takeRecord returns the next record, which starts at a pending position. The end goes first, because it is small and bounds the rest.
-func (d *reader) takeRecord() (record Record, isFound bool) {
+func (d *reader) takeRecord() (record Record, isFound bool) { return d.takeRecordUpTo(MaxObjectBytes) }
+
+// takeRecordUpTo returns the next record, which starts at a pending position. The end goes first, because it is small and bounds the rest.
+// If its payload exceeds maxPayloadBytes, the reader takes nothing and stays ready.
+func (d *reader) takeRecordUpTo(maxPayloadBytes int) (record Record, isFound bool) {
 	r := d.replica
 	if r.hasEndRecord() && d.pending.Overlaps(r.end.Range) {
 		d.recordProgress(r.end)
@@ -222,6 +225,9 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 		if newest, hasNewest := d.findNewestReadable(); hasNewest {
 			readable, next = newest, r.findEntry(newest.Start)
 		}
+	}
+	if next.Object != nil && len(next.Object.Payload) > maxPayloadBytes {
+		return Record{}, false
 	}
 	record = next.Record
 	record.Range.Start = readable.Start

@@ -88,10 +88,18 @@ func (s *Session) AttachSubscription(id SubscriptionID, onReady func()) *Subscri
 
 // TakeDelivery is Session.TakeDelivery. b may be nil or have ended.
 func (b *Subscription) TakeDelivery() (delivery Delivery, isFound bool) {
+	return b.TakeDeliveryUpTo(MaxObjectBytes)
+}
+
+// IsReady reports whether b, which may be nil, still has a record after TakeDeliveryUpTo has found none. No callback follows for that.
+func (b *Subscription) IsReady() bool { return b != nil && b.replica != nil && b.isReady }
+
+// TakeDeliveryUpTo leaves a record whose payload exceeds maxPayloadBytes in the cache.
+func (b *Subscription) TakeDeliveryUpTo(maxPayloadBytes int) (delivery Delivery, isFound bool) {
 	if b == nil || b.replica == nil {
 		return Delivery{}, false
 	}
-	record, isFound := b.takeRecord()
+	record, isFound := b.takeRecordUpTo(maxPayloadBytes)
 	if !isFound {
 		return Delivery{}, false
 	}

@@ -182,20 +182,26 @@ func TestLargeFramesWaitForMemoryAndSpareAnotherTenant(t *testing.T) {
 	})
 }
 
-func TestEvictedFramesThatAViewerDoesNotReadCloseItsSession(t *testing.T) {
+func TestEvictedFramesThatViewersDoNotReadCloseOnlyTheSessionsBeyondTheLimit(t *testing.T) {
 	virtualnet.RunTest(t, func(t *testing.T) {
-		const trackCount, frameBytes = 7, 7 << 20
 		r := startRelay(t, "a", withSmallCache)
-		require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(frameBytes), "x"))
+		require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(7<<20), "x"))
 		r.observeAll().waitForActiveCount(1)
-		c := connectRecordClient(t, r.GetClientAddress())
-		for id := 1; id <= 2*trackCount && c.Context().Err() == nil; id++ { // It reads the first frames into its flow control window.
-			query := makeQuery(id, "x", fmt.Sprint(id))
-			query.Subscription = media.SubscriptionID(id)
-			c.sendMessage(query)
-			time.Sleep(time.Second)
+		subscribeWithoutReading := func(firstID, count int) *recordClient {
+			c := connectRecordClient(t, r.GetClientAddress())
+			for id := firstID; id < firstID+count && c.Context().Err() == nil; id++ {
+				query := makeQuery(id, "x", fmt.Sprint(id))
+				query.Subscription = media.SubscriptionID(id)
+				c.sendMessage(query)
+				time.Sleep(300 * time.Millisecond)
+			}
+			return c
 		}
-		waitForClose(t, c.Context(), transport.CodeLimitExceeded)
+		first := subscribeWithoutReading(1, 8)
+		require.NoError(t, first.Context().Err(), "its further frames wait in the cache")
+		second := subscribeWithoutReading(100, 3)
+		waitForClose(t, first.Context(), transport.CodeLimitExceeded)
+		require.NoError(t, second.Context().Err())
 	})
 }
 

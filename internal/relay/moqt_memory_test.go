@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
 // sparseGroupBytes is the least memory of the ID ranges of one group of publishSparseGroups.
-const sparseGroupBytes = media.MaxRanges * 32
+const sparseGroupBytes = media.MaxRanges * media.RangeBytes
 
 // publishSparseGroups publishes a track of "sparse" whose groups have media.MaxRanges empty objects with even IDs.
 func (p *moqtPeer) publishSparseGroups(trackAlias, groupCount uint64) moqtRequest {
@@ -61,5 +62,17 @@ func TestMoQTPublisherWithSparseObjectIDsKeepsItsSessionWithinTheHeldLimit(t *te
 		}
 		require.Less(t, r.getStatus().Counts.MediaMemoryBytes, int64(heldLimitBytes))
 		require.NoError(t, publisher.Context().Err())
+	})
+}
+
+func TestMoQTPublishIsRefusedWithoutMemoryForItsTrack(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const retainedTrackBytes = 3 << 10
+		publisher := startRelay(t, "a", withLimits(func(limits *config.Limits) { limits.MaxCacheMiB = 1 })).connectMoQT(t, moqt.Draft22)
+		for trackAlias := range uint64((1<<20)/8*7/retainedTrackBytes + 1) {
+			publisher.publishSparseGroups(trackAlias, 0)
+			time.Sleep(time.Millisecond)
+		}
+		publisher.openRequest(makeMoQTRequest(moqt.TypePublish, "x", "video")).expectEnd(moqt.TypeRequestError, moqt.ErrorExcessiveLoad)
 	})
 }

@@ -60,6 +60,13 @@ func (p *moqtProtocol) servePublishNamespace(stream transport.Stream, relativeNa
 
 // servePublish counts the track as a subscription of the session.
 func (p *moqtProtocol) servePublish(stream transport.Stream, message *moqt.Message, relativeName string) {
+	if !p.relay.media.getStatistics().memory.hasCapacityFor(classResumedByClient) { // Its publisher may have moved.
+		p.media.GetLoop().Post(func() {
+			p.media.hub.recordRefusal(refusalMemory, media.Track{Broadcast: v1.JoinPath(p.grant.Root, relativeName)})
+		})
+		p.refuseWithMessage(stream, ietf.MakeRequestError(transport.CodeOverloaded))
+		return
+	}
 	if refusal := p.listenerSession.Acquire(quota.Subscriptions, 1); refusal != nil {
 		p.refuseWithMessage(stream, ietf.MakeRequestError(p.recordRequestRefusal(*refusal)))
 		return

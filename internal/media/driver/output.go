@@ -74,7 +74,7 @@ func (s *Stream) WriteFrame(prefix, payload []byte) {
 	if s.markPending(); out.unsentBytes > maxSharedBacklogBytes {
 		out.pinnedBytes += len(payload)
 	} else if out.flow != nil {
-		queued = s.session.loop.memory.acquirePayload(payload)
+		queued = s.session.acquirePayload(payload)
 	}
 	out.copied.pushItems(prefix...)
 	if chunks := out.chunks.getItems(); len(chunks) > 0 && len(chunks[len(chunks)-1].shared) == 0 {
@@ -119,7 +119,7 @@ func (s *Stream) closeOutput() {
 	s.setBusy(false)
 	out := &s.output
 	for _, c := range out.chunks.getItems() {
-		s.session.loop.memory.releasePayload(c.queued)
+		s.session.releasePayload(c.queued)
 	}
 	out.isClosed, out.unsentBytes, out.copied, out.chunks = true, 0, queue[byte]{}, queue[chunk]{}
 	if s.updateHeldBytes(); out.flow != nil {
@@ -185,7 +185,7 @@ func (s *Stream) takeData(buffer []byte, maxBytes int) (data []byte, isLast bool
 			buffer = append(buffer, first.shared[:sharedBytes]...)
 		}
 		if *first = (chunk{first.copiedBytes - copiedBytes, first.shared[sharedBytes:], first.queued}); first.copiedBytes+len(first.shared) == 0 {
-			s.session.loop.memory.releasePayload(out.chunks.popItem().queued)
+			s.session.releasePayload(out.chunks.popItem().queued)
 		}
 	}
 	out.unsentBytes -= byteCount

@@ -1,5 +1,14 @@
 package driver
 
+import (
+	"math"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+)
+
+// maxSessionPayloadBytes limits the queuedPayloads of a client. It leaves space beside the largest frame.
+const maxSessionPayloadBytes = media.MaxObjectBytes * 5 / 4
+
 // queuedPayloads are the payloads of more than one turn that streams have yet to send. Such a payload
 // is memory of the cache until that evicts it. It then counts once, however many streams refer to it.
 type queuedPayloads struct {
@@ -24,7 +33,8 @@ func (l *Loop) HandleEviction(payload []byte) {
 }
 
 // acquirePayload returns nil for a payload that is not tracked.
-func (q *queuedPayloads) acquirePayload(payload []byte) *queuedPayload {
+func (s *Session) acquirePayload(payload []byte) *queuedPayload {
+	q := &s.loop.memory.queuedPayloads
 	if len(payload) <= turnBytes || q.payloads == nil {
 		return nil
 	}
@@ -34,17 +44,47 @@ func (q *queuedPayloads) acquirePayload(payload []byte) *queuedPayload {
 		q.payloads[p.firstByte] = p
 	}
 	p.chunkCount++
+	s.payloadBytes += p.byteCount
 	return p
 }
 
 // releasePayload accepts nil.
-func (q *queuedPayloads) releasePayload(p *queuedPayload) {
+func (s *Session) releasePayload(p *queuedPayload) {
 	if p == nil {
 		return
 	}
+	if s.payloadBytes -= p.byteCount; s.payloadBytes+media.MaxObjectBytes <= maxSessionPayloadBytes {
+		s.resumeWaitingFlows()
+	}
+	q := &s.loop.memory.queuedPayloads
 	if p.chunkCount--; p.chunkCount == 0 {
 		if delete(q.payloads, p.firstByte); p.isEvicted {
 			q.evictedBytes -= p.byteCount
+		}
+	}
+}
+
+// GetMaxPayloadBytes returns the largest payload that the flow may queue now. The rest should stay in the cache, which can evict it.
+func (f *Flow) GetMaxPayloadBytes() int {
+	if !f.session.config.IsClient { // The subscriptions of one tenant must not wait for those of another.
+		return math.MaxInt
+	}
+	return max(maxSessionPayloadBytes-f.session.payloadBytes, turnBytes)
+}
+
+// AwaitPayloadSpace is RequestTurn once GetMaxPayloadBytes admits any frame.
+func (f *Flow) AwaitPayloadSpace() {
+	if !f.awaitsSpace {
+		f.awaitsSpace = true
+		f.session.waitingFlows.pushItems(f)
+	}
+}
+
+func (s *Session) resumeWaitingFlows() {
+	for s.waitingFlows.getLength() > 0 {
+		f := s.waitingFlows.popItem()
+		if f.awaitsSpace = false; !f.isClosed {
+			f.RequestTurn()
 		}
 	}
 }

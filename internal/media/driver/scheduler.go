@@ -38,8 +38,8 @@ type scheduler struct {
 
 // flowSchedule is the scheduler's state of a flow.
 type flowSchedule struct {
-	isActive, isHeldBack, awaitsSlot, isQueued, isReviewed bool
-	reviewIndex                                            int // In scheduler.reviewedFlows.
+	isActive, isHeldBack, awaitsSlot, awaitsSpace, isQueued, isReviewed bool
+	reviewIndex                                                         int // In scheduler.reviewedFlows.
 	// queueStart is the time and the scheduler's clientCost at which the flow was last queued.
 	queueStart queueWait
 	// earlierWait is the sum of the waits for turns since the flow last had no unsent data.

@@ -42,11 +42,13 @@ type Session struct {
 	transport transport.Session
 	events    transport.EventSession // Nil if the transport only has blocking calls.
 
-	protocol   Protocol
-	priorities PriorityScope
-	backlog    backlogSlot
-	heldBytes  int
-	isClosed   bool
+	protocol     Protocol
+	priorities   PriorityScope
+	backlog      backlogSlot
+	heldBytes    int
+	payloadBytes int          // Of its queuedPayloads.
+	waitingFlows queue[*Flow] // See Flow.AwaitPayloadSpace.
+	isClosed     bool
 }
 
 // Attach returns the loop's side of session. newProtocol runs on the loop, before any

@@ -6,11 +6,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/media"
 )
 
-const (
-	// groupBytes includes the entries of a group in logWriter.groups, logWriter.finished and logWriter.begun.
-	groupBytes = int(unsafe.Sizeof(group{})) + 80
-	rangeBytes = int(unsafe.Sizeof(media.Range{}))
-)
+// groupBytes includes the entries of a group in logWriter.groups, logWriter.finished and logWriter.begun.
+const groupBytes = int(unsafe.Sizeof(group{})) + 80
 
 // addHeldBytes charges the publisher's session for state outside the cache, until the upstream is closed.
 func (u *upstream) addHeldBytes(byteCount int) {
@@ -22,7 +19,7 @@ func (u *upstream) addHeldBytes(byteCount int) {
 
 // updateGroupBytes follows the growth of g. A stream can outlast the entry of its group in logWriter.groups.
 func (u *upstream) updateGroupBytes(g *group) {
-	if heldBytes := groupBytes + cap(g.ids)*rangeBytes + cap(g.finishedSubgroups); heldBytes > g.heldBytes && u.groups[g.next.Group] == g {
+	if heldBytes := groupBytes + cap(g.ids)*media.RangeBytes + cap(g.finishedSubgroups); heldBytes > g.heldBytes && u.groups[g.next.Group] == g {
 		u.addHeldBytes(heldBytes - g.heldBytes)
 		g.heldBytes = heldBytes
 	}

@@ -1,6 +1,7 @@
 package litedriver
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -34,5 +36,24 @@ func TestIncompleteFrameOfARelayBeyondTheHeldLimitRestartsItsSubscription(t *tes
 		require.Less(t, heldBytes, maxHeldBytes/2)
 		require.Equal(t, []string{testTrack.Broadcast}, shed)
 		require.EqualValues(t, 2, source.takeRequest().Options.StartGroup)
+	})
+}
+
+func TestLateViewerGetsTheEvictedNewestGroupOfALivePlainTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, subscription := startScriptedTrack(t, publisherConfig)
+		stream := subscription.openGroup(0, wholeFrame)
+		first.loop.Call(func() { first.node.SetMaxBytes(1) })
+		first.loop.Call(func() { first.node.SetMaxBytes(0) })
+		late := first.startViewer()
+		for range 20 {
+			writeBytes(t, stream, []byte(wholeFrame))
+			advanceTime(100 * time.Millisecond)
+		}
+		var violation error
+		if frames, _ := late.getHistory(); len(frames) == 0 && len(subscription.source.requests) == 0 {
+			violation = errors.New("the relay does not ask a publisher of moq-lite-04 for the evicted start of its newest group")
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }

@@ -89,8 +89,11 @@ func (p *Protocol) removeSender(id media.SubscriptionID) {
 func (s *sender) sendRecords(maxBytes int) {
 	p, hasGroupEnded := s.protocol, false
 	for maxBytes > 0 {
-		delivery, isFound := s.subscription.TakeDelivery()
+		delivery, isFound := s.subscription.TakeDeliveryUpTo(s.flow.GetMaxPayloadBytes())
 		if !isFound {
+			if s.subscription.IsReady() {
+				s.flow.AwaitPayloadSpace()
+			}
 			break
 		}
 		if p.buffer = p.buffer[:0]; s.stream == nil {
