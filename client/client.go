@@ -183,7 +183,7 @@ func (c *Client) logSessionStart(connection transport.Session) {
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
 	c.logSessionStart(connection)
-	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft, MaxBoundNames: maxBoundNames}
+	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft, MaxBoundNames: maxBoundNames, ReportsMove: true}
 	dial := c.addresses.current.dial
 	options.OnLostOrigin = func(ctx context.Context, lost *moqclient.Session) { c.returnToOrigin(ctx, lost, dial) }
 	c.mutex.Lock()
@@ -260,24 +260,6 @@ func (c *Client) startSessionUnlessStopped(connection transport.Session) *moqcli
 		return nil
 	}
 	return c.startSession(connection)
-}
-
-// moveSession opens the next session while current still works. It fails if current ends first, or the client stops.
-func (c *Client) moveSession(current *moqclient.Session) (transport.Session, error) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	if err := cmp.Or(ctx.Err(), current.Context().Err()); err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(current.Context(), cancel)()
-	next, err := c.addresses.raceAddresses(ctx, dialPolicy{accept: acceptConnectedRelay, isRetryable: func(_ *relayAddress, err error) bool {
-		c.logger.Debug("move failed", "error", err)
-		return true
-	}})
-	if err == nil {
-		c.logger.Info("moved to another relay at the request of the previous one")
-	}
-	return next, err
 }
 
 // reconnectSession opens the next session after the last one was lost for cause. It fails if ctx is done, or if one relay refuses the

@@ -113,7 +113,11 @@ func (v *view) scheduleExpiry(source *announceStream) {
 func (c *Client) waitForHandover(retiring *moqclient.Session) {
 	for {
 		session, sessionChange := c.getSession()
-		if c.waitForOverlap(session); session.ConfirmLiveness(retiring.Context()) {
+		// After a failure, the next session has its own overlap.
+		if c.publisher.CountBroadcasts() == 0 || session.ConfirmAnnouncements(c.ctx) == nil {
+			go c.finishMove(retiring)
+		}
+		if c.waitForOverlap(); session.ConfirmLiveness(retiring.Context()) {
 			return
 		}
 		select {
@@ -124,11 +128,8 @@ func (c *Client) waitForHandover(retiring *moqclient.Session) {
 	}
 }
 
-// waitForOverlap returns sessionOverlap after session has sent the client's names, and a session has last taken over an entry.
-func (c *Client) waitForOverlap(session *moqclient.Session) {
-	if c.publisher.CountBroadcasts() > 0 {
-		_ = session.WaitUntilAnnounced(c.ctx) // After a failure, the next session has its own overlap.
-	}
+// waitForOverlap returns sessionOverlap after the call, and after a session has last taken over an entry.
+func (c *Client) waitForOverlap() {
 	for delay := sessionOverlap; delay > 0; {
 		time.Sleep(delay)
 		delay = 0

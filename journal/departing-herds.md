@@ -31,3 +31,22 @@ The wait ends after 28 s, within the 30 s that Kubernetes allows. A relay whose 
 | The same without that collector during the move | 3 of 3 without a restart or a lost session. All have moved after 10 to 11 s. |
 
 The test now turns that collector off, as the benchmarks do. On four shared cores the clients' process collapses in either case.
+
+## Clients report their moves
+
+The rules above guess from departures, which show 3 s late, and they send GOAWAY at a fixed rate. On eight cores the 6,000 watchers of `TestWatchersThatMoveTogetherSeeNoRestart` collapsed in 2 of 2 runs, with 72,393 and 93,680 ends.
+Counters in the client showed how. GOAWAYs came at 1,640 a second, and about 1,000 moves finished. Each unanswered dial opened a further socket every 150 ms, and each client also dialed the cordoned relay.
+After 3 s the process had 20,000 sockets, its timers were over 1 s late, and leases expired in sessions that were still open. Cancelled handshakes then filled the destination's 512 places for one host.
+
+| Option | Result |
+| --- | --- |
+| Fewer probe sockets, and no dials of the draining relay | Not built. Either lowers the cost of a waiting client, but their number would still grow without a limit. |
+| The next relays report their spare capacity over the peer links | Not built. It misses a client's own fallbacks, a load balancer, and a slow client. |
+| A moving client proves itself in its first packet, and goes before new ones | Not built. The whole herd moves, so it gives no order. |
+| The client only keeps the GOAWAY's stream open | Not built. A dead client, or a dead fallback, would prolong each small drain past 5 s. |
+| **It writes a byte once another relay has answered, and resets the stream when it has finished. 256 moves are open at once.** | No end, all moved after 11 s, and 2,821 refused handshakes instead of over 21,000. Chosen. |
+
+Version 0.4 resets that stream at once and never reads it, so each side works with the other as before, and the rules above remain for such clients and for other implementations.
+The wait precedes the handover of routes, so a client that holds a drain for 24 s takes nothing from the publishers that stay.
+
+The cost is time: a drain lasts as long as its slowest move, and up to 28 s if a Go client's only other relay stays full.

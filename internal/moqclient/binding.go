@@ -19,6 +19,7 @@ type bindingRequest struct {
 // handleBinding applies a Binding to the latest Active of its name up to ActiveNumber, which can exceed that of the request.
 func (l *mediaLink) handleBinding(message mediawire.Binding) {
 	p, name := l.session.publisher, message.Broadcast
+	l.session.handleReadCount(message.ActiveNumber)
 	var requested bindingRequest
 	requests := l.requestedBindings[name]
 	for ; len(requests) > 0 && requests[0].activeNumber <= message.ActiveNumber; requests = requests[1:] {

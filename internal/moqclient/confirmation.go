@@ -55,6 +55,18 @@ func (s *Session) WaitUntilAnnounced(ctx context.Context) error {
 	return s.waitForAnnouncer(ctx, func(a *announcer) bool { return len(a.announcedNumbers) == 0 || a.result != nil })
 }
 
+// ConfirmAnnouncements is WaitUntilAnnounced, and then blocks until a relay with records has read them.
+func (s *Session) ConfirmAnnouncements(ctx context.Context) error {
+	if err := s.WaitUntilAnnounced(ctx); err != nil || !s.HasRecords() {
+		return err
+	}
+	s.publisher.mutex.Lock()
+	activeCount := s.announcer.activeCount
+	s.publisher.mutex.Unlock()
+	s.requestReadCount(activeCount)
+	return s.waitForAnnouncer(ctx, func(a *announcer) bool { return a.readCount >= activeCount || a.result != nil })
+}
+
 // FinishAnnouncements ends the announce stream with FIN. It blocks until the relay has read that, and
 // until the refusal has arrived if the relay's answer says that there is one. It follows WaitUntilAnnounced.
 func (s *Session) FinishAnnouncements(ctx context.Context) error {
@@ -72,13 +84,19 @@ func (s *Session) FinishAnnouncements(ctx context.Context) error {
 	})
 }
 
-// waitForAnnouncer calls isDoneLocked with the Publisher's mutex held.
+// waitForAnnouncer calls isDoneLocked with the Publisher's mutex held. Each window of starts that the relay reads restarts confirmationTimeout.
 func (s *Session) waitForAnnouncer(ctx context.Context, isDoneLocked func(*announcer) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	for {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(confirmationTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	for readCount := uint64(0); ; {
 		s.publisher.mutex.Lock()
 		isDone := s.announcer != nil && isDoneLocked(s.announcer)
+		if s.announcer != nil && s.announcer.readCount > readCount {
+			readCount = s.announcer.readCount
+			timeout.Reset(confirmationTimeout)
+		}
 		s.publisher.mutex.Unlock()
 		if isDone {
 			return nil

@@ -4,7 +4,6 @@ package moqclient
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +26,8 @@ type Options struct {
 	// MaxBoundNames is the number of names up to which the session asks for the publication of each at its start. If the relay
 	// then fails before the first request arrives, the publisher can tell that viewer at its next relay that it has missed nothing.
 	MaxBoundNames int
+	// ReportsMove is set if the caller follows a GOAWAY with Session.FinishMove.
+	ReportsMove bool
 	// Previous, if set, is an open session of the same Publisher that this one replaces. It gets no further publications, and
 	// this session announces after it. Otherwise its relay could assign the higher publication ID, which would end with it.
 	Previous *Session
@@ -46,6 +47,7 @@ type Session struct {
 	publisher *Publisher
 	onRefusal func(v1.Refusal)
 
+	reportsMove      bool
 	maxBoundNames    int
 	hasPublisherLeft func(name string, publicationID uint64) bool
 	onLostOrigin     func(ctx context.Context, lost *Session)
@@ -57,9 +59,7 @@ type Session struct {
 	// previousDelivery is closed once the starts of Options.Previous have arrived or timed out. It is nil without that option.
 	previousDelivery <-chan struct{}
 
-	goaway            chan struct{}
-	goawayURL         string
-	goawayOnce        sync.Once
+	goawayState
 	hasNoLeases       atomic.Bool // The relay has refused a leased announce stream.
 	leasedArrivalTime atomic.Pointer[time.Time]
 }
@@ -70,8 +70,9 @@ func NewSession(session transport.Session, options Options) *Session {
 		transport: session,
 		publisher: options.Publisher,
 		onRefusal: options.OnRefusal,
-		goaway:    make(chan struct{}),
 
+		goawayState:      goawayState{goaway: make(chan struct{})},
+		reportsMove:      options.ReportsMove,
 		maxBoundNames:    options.MaxBoundNames,
 		hasPublisherLeft: options.HasPublisherLeft,
 		onLostOrigin:     options.OnLostOrigin,
@@ -98,19 +99,6 @@ func (s *Session) GetTransport() transport.Session { return s.transport }
 
 // Close closes the session, which ends its broadcasts at the relay.
 func (s *Session) Close() { s.transport.Close(transport.CodeCancelled, "") }
-
-// GetGoaway returns a channel that is closed when the relay asks the client to move to another.
-func (s *Session) GetGoaway() <-chan struct{} { return s.goaway }
-
-// GetGoawayURL returns the destination in that request, or "".
-func (s *Session) GetGoawayURL() string {
-	select {
-	case <-s.goaway:
-		return s.goawayURL
-	default:
-		return ""
-	}
-}
 
 // stopNewPublications keeps the publications that start from now on out of this session. The returned channel
 // is closed after a round trip, at the end of the session, or startDeliveryTimeout after the latest start.
@@ -162,11 +150,8 @@ func (s *Session) serveStream(stream transport.Stream) {
 			return
 		}
 	case streamType == v1.StreamGoaway:
-		if request, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil {
-			s.goawayOnce.Do(func() {
-				s.goawayURL = request.URL
-				close(s.goaway)
-			})
+		if request, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil && s.handleGoaway(stream, request) {
+			return
 		}
 	case streamType == v1.StreamRefusal && s.onRefusal != nil:
 		for {

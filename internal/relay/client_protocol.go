@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"io"
+
 	"context"
 	"net/url"
 	"strings"
@@ -24,7 +26,8 @@ type clientProtocol interface {
 	// openPublisherLocked is called at the first broadcast. It returns what confirms the client's names after a gate.
 	openPublisherLocked() (confirmer publisher.Client, hasEcho bool)
 	// sendGoaway may block. Each call of takeDestination uses a turn of another relay, and returns //HOST:PORT or "".
-	sendGoaway(takeDestination func() string)
+	// The result is what the client writes on the stream of the GOAWAY, or nil if the client reports no move.
+	sendGoaway(takeDestination func() string) (reply io.Reader)
 }
 
 func newClientProtocol(c *client) clientProtocol {

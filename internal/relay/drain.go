@@ -42,7 +42,7 @@ const (
 
 // Drain cordons the relay, asks its clients to leave and waits up to the setting drain-timeout
 // for them. It then hands over every route and closes the relay. It takes
-// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one, unless a departingHerd or a backlog prolongs it.
+// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one, unless a moveWindow, a departingHerd or a backlog prolongs it.
 //
 // A publisher that stays is served, and its leases are renewed, to the end. They then run out as after
 // a kill, so it has a whole lease to continue at another relay or the restarted one. With a drain-timeout of 0 they end at once instead.
@@ -62,16 +62,18 @@ func (r *Relay) Drain() error {
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
 	herd := observeDepartures(clients)
-	r.sendGoaways(clients, clientTimeout, moveDuration)
-	clientTimeout = r.waitForDrainTimeout(clients, startTime)
+	moves, deadline := r.sendGoaways(clients, clientTimeout, moveDuration), startTime.Add(maxProlongedDuration)
+	if clientTimeout = r.waitForDrainTimeout(clients, startTime); clientTimeout > 0 {
+		moves.waitForMoves(deadline.Add(-minHandoverDuration)) // Until the handover, the relay serves its clients in full.
+	}
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
 	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0)
 	if clientTimeout > 0 {
 		waitForClients(clients, moveDuration-time.Since(startTime), nil)
-		if !isShort {
+		if moves.waitForMoves(deadline); !isShort {
 			herd.waitForDepartures()
 		}
-		r.waitForBacklogs(startTime.Add(maxProlongedDuration))
+		r.waitForBacklogs(deadline)
 	}
 
 	closeResult := make(chan error, 1)

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"context"
+	"io"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -42,9 +44,9 @@ func (r *Relay) selectDestinationsLocked() []control.Destination {
 	return steering.SelectDestinations(r.listPeerDestinationsLocked(), r.health.publicAddress)
 }
 
-// sendGoaways spreads the departures of clients. Publishers leave in the first half of clientTimeout,
-// after which the routes are handed over. The others have until half a clientTimeout before the end of moveDuration.
-func (r *Relay) sendGoaways(clients []*client, clientTimeout, moveDuration time.Duration) {
+// sendGoaways spreads the departures of clients. Publishers leave first, in the first half of clientTimeout. The others
+// have until half a clientTimeout before the end of moveDuration. The resulting window can delay those of the Go package.
+func (r *Relay) sendGoaways(clients []*client, clientTimeout, moveDuration time.Duration) *moveWindow {
 	var publishers, others []*client
 	r.lockAndAdvance()
 	r.updateDestinationsLocked() // The other relays of a batch begin to drain at the same time.
@@ -56,24 +58,51 @@ func (r *Relay) sendGoaways(clients []*client, clientTimeout, moveDuration time.
 		}
 	}
 	r.unlockAndRun()
-	scheduleGoaways(publishers, clientTimeout/2)
+	schedule := &goawaySchedule{moves: newMoveWindow(), deadline: time.Now(), deadlineStep: maxGoawayDelay / time.Duration(len(clients)+1)}
 	if clientTimeout == 0 {
-		moveDuration = 0
+		moveDuration, schedule.deadlineStep = 0, 0
 	}
-	scheduleGoaways(others, max(clientTimeout, moveDuration)-clientTimeout/2)
+	window := max(clientTimeout, moveDuration) - clientTimeout/2
+	publisherDelay := min(time.Duration(len(publishers))*steering.AcceptDuration, clientTimeout/2, window/2)
+	schedule.addClients(publishers, 0, clientTimeout/2)
+	schedule.addClients(others, publisherDelay, window-publisherDelay)
+	return schedule.moves
 }
 
-func scheduleGoaways(clients []*client, window time.Duration) {
+// goawaySchedule gives each client a deadline for its GOAWAY, so that clients which never finish their moves stop no others.
+type goawaySchedule struct {
+	moves        *moveWindow
+	deadline     time.Time // Of the latest client.
+	deadlineStep time.Duration
+}
+
+func (s *goawaySchedule) addClients(clients []*client, delay, window time.Duration) {
 	var steeredCount atomic.Uint32
 	steeredCount.Store(rand.Uint32()) // Relays with few clients would otherwise all name the same destination.
 	for index, c := range clients {
-		time.AfterFunc(steering.GetDepartureDelay(index, len(clients), window), func() { c.sendGoaway(&steeredCount) })
+		s.deadline = s.deadline.Add(s.deadlineStep)
+		deadline := s.deadline
+		time.AfterFunc(delay+steering.GetDepartureDelay(index, len(clients), window), func() { c.requestMove(s.moves, deadline, &steeredCount) })
 	}
 }
 
+// requestMove passes only the Go package through moves, since no other client says when it has finished.
+func (c *client) requestMove(moves *moveWindow, deadline time.Time, steeredCount *atomic.Uint32) {
+	if !c.usesRecords() {
+		c.sendGoaway(steeredCount)
+		return
+	}
+	ctx, cancel := context.WithDeadline(c.session.Context(), deadline)
+	defer cancel()
+	c.relay.mutex.Lock()
+	nameCount := c.countBroadcastsLocked()
+	c.relay.mutex.Unlock()
+	moves.runMove(ctx, nameCount, func() io.Reader { return c.sendGoaway(steeredCount) })
+}
+
 // sendGoaway names the current destinations in turn.
-func (c *client) sendGoaway(steeredCount *atomic.Uint32) {
-	c.protocol.sendGoaway(func() string {
+func (c *client) sendGoaway(steeredCount *atomic.Uint32) (reply io.Reader) {
+	return c.protocol.sendGoaway(func() string {
 		destinations := *c.relay.health.destinations.Load()
 		if len(destinations) == 0 {
 			return ""

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"io"
+
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
@@ -85,12 +87,14 @@ func (p *liteProtocol) openPublisherLocked() (confirmer publisher.Client, hasEch
 }
 
 // sendGoaway names another relay only to the Go package. moq-cli exits at a URI with another host, and forgets its own URL at any other.
-func (p *liteProtocol) sendGoaway(takeDestination func() string) {
+func (p *liteProtocol) sendGoaway(takeDestination func() string) io.Reader {
 	var message v1.Goaway
 	if p.usesRecords() {
 		message.URL = takeDestination()
 	}
-	if stream, err := p.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, message), transport.PriorityControl); err == nil {
-		_ = stream.Close() // It fails only if the client has reset the stream.
+	stream, err := p.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, message), transport.PriorityControl)
+	if err != nil || stream.Close() != nil || !p.usesRecords() {
+		return nil
 	}
+	return stream
 }

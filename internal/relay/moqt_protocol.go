@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -233,10 +234,11 @@ func (r *Relay) isStarting(name string) bool {
 }
 
 // sendGoaway names no other relay, because a URI would have to repeat the client's path and token. The client dials its own again.
-func (p *moqtProtocol) sendGoaway(func() string) {
+func (p *moqtProtocol) sendGoaway(func() string) io.Reader {
 	select {
 	case <-p.isStarted:
 		_, _ = p.controlStream.Write(p.draft.AppendMessage(nil, moqt.Message{Type: moqt.TypeGoaway, RequestID: p.requestEnd.Load()}))
 	case <-p.session.Context().Done():
 	}
+	return nil
 }

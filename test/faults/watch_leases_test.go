@@ -233,23 +233,21 @@ func countEndsBehindBacklog(t *testing.T, sharesOrigin bool) int {
 	return counts.endCount - len(names)
 }
 
-func expectFalseEnds(t *testing.T, endCount int) {
-	var violation error
-	if endCount > 0 {
-		violation = fmt.Errorf("live names have ended %d times", endCount)
-	}
-	testsupport.ExpectFailure(t, violation)
-}
-
 func TestBacklogOfEndsRestartsNoNameOfAnotherOrigin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countEndsBehindBacklog(t, false)) })
 }
 
 func TestBacklogOfEndsRestartsNoNameOfTheirOrigin(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) { expectFalseEnds(t, countEndsBehindBacklog(t, true)) })
+	runInVirtualTime(t, func(t *testing.T) {
+		var violation error
+		if endCount := countEndsBehindBacklog(t, true); endCount > 0 {
+			violation = fmt.Errorf("live names have ended %d times", endCount)
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
 }
 
-// A session has too few announce streams for a stream of IDs beside each of these.
+// A session has too few announce streams for a stream of IDs beside each of these, so the draining relay must wait for their names.
 func TestDrainRestartsNoNameOfHundredsOfWatches(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		next := startRelay(t, "next")
@@ -268,6 +266,6 @@ func TestDrainRestartsNoNameOfHundredsOfWatches(t *testing.T) {
 		for _, recorder := range recorders {
 			endCount += recorder.getCounts().endCount
 		}
-		expectFalseEnds(t, endCount)
+		require.Zero(t, endCount)
 	})
 }

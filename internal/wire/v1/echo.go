@@ -6,3 +6,6 @@ const (
 	EchoRequest byte = 0
 	EchoSuffix       = ".relaymesh/echo" // It is reserved, so no broadcast has it.
 )
+
+// MoveReport is the byte that such a client writes on the stream of a GOAWAY once another relay has answered. It resets the stream when its move is over.
+const MoveReport byte = 0

@@ -1,0 +1,7 @@
+# A drain outran the moves of its clients
+
+- **Found by** the load test `TestWatchersThatMoveTogetherSeeNoRestart` (K17).
+- **How it showed:** Most of 6,000 Go watchers saw their names end. A single client whose next relay was busy for 7 s lost its names too.
+- **Cause:** GOAWAYs had a fixed rate, and the relay could not know that a client was still trying to move.
+- **Fix:** [Clients report their moves](../departing-herds.md#clients-report-their-moves). The drain waits for them, and limits how many are in progress. Publishers go first.
+- **Tests:** `TestDrainServesClientsWhoseNextRelayIsBusy`, `TestDrainAsksFurtherClientsOnlyAsMovesFinish`
