@@ -71,7 +71,15 @@ func (l *leaseReporter) renewMovesLocked(sources []*announce.Watcher) {
 			origins, newestHeardAt = append(origins, evidence), max(newestHeardAt, evidence.HeardAt)
 		}
 	}
-	m.heardAt, m.exceptions = timing.Infinity, nil
+	if m.heardAt, m.exceptions = timing.Infinity, nil; len(origins) == 0 {
+		return
+	}
+	for originID := range m.previousOriginIDs { // A broadcast can return to a lost origin, which must not age the others of a live one.
+		if evidence := l.relay.node.Table.GetOriginLease(originID); evidence != nil {
+			newestHeardAt = max(newestHeardAt, evidence.HeardAt)
+		}
+	}
+	m.heardAt = newestHeardAt
 	for _, evidence := range origins {
 		lagging := &evidence.Lagging
 		if isLostOrigin(evidence, newestHeardAt) {
