@@ -29,10 +29,12 @@ const (
 	resourceNameBytes
 	Subscriptions
 	WatchedPrefixes
+	// IDStreamPrefixes are those of a v1.StreamLeasedIDs, which doubles a watch during a move and so must not count against WatchedPrefixes.
+	IDStreamPrefixes
 	resourceCount
 )
 
-var resourceUnits = [resourceCount]string{"client sessions", "broadcasts", "bytes of names", "subscriptions", "watched prefixes"}
+var resourceUnits = [resourceCount]string{"client sessions", "broadcasts", "bytes of names", "subscriptions", "watched prefixes", "prefixes of ID streams"}
 
 // scope is the set of sessions to which a limit applies.
 type scope int
@@ -78,12 +80,14 @@ func NewLedger(settings config.Limits) *Ledger {
 	l.setLimit(scopeSession, resourceBroadcasts, "max-session-broadcasts", settings.MaxSessionBroadcasts)
 	l.setLimit(scopeSession, resourceNameBytes, "max-session-name-mib", settings.MaxSessionNameMiB, 1<<20)
 	l.setLimit(scopeSession, Subscriptions, "max-session-subscriptions", settings.MaxSessionSubscriptions)
-	l.setLimit(scopeSession, WatchedPrefixes, "session-watched-prefixes", MaxWatchedPrefixes)
 	l.setLimit(scopeCredential, resourceSessions, "max-credential-sessions", settings.MaxCredentialSessions)
 	l.setLimit(scopeCredential, resourceBroadcasts, "credential-publish-factor", settings.MaxSessionBroadcasts, settings.CredentialPublishFactor)
 	l.setLimit(scopeCredential, resourceNameBytes, "credential-publish-factor", settings.MaxSessionNameMiB, 1<<20, settings.CredentialPublishFactor)
 	l.setLimit(scopeCredential, Subscriptions, "max-credential-subscriptions", settings.MaxCredentialSubscriptions)
-	l.setLimit(scopeCredential, WatchedPrefixes, "max-credential-watched-prefixes", settings.MaxCredentialWatchedPrefixes)
+	for _, resource := range [...]Resource{WatchedPrefixes, IDStreamPrefixes} {
+		l.setLimit(scopeSession, resource, "session-watched-prefixes", MaxWatchedPrefixes)
+		l.setLimit(scopeCredential, resource, "max-credential-watched-prefixes", settings.MaxCredentialWatchedPrefixes)
+	}
 	return l
 }
 

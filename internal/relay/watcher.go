@@ -28,7 +28,7 @@ type announceWriter struct {
 	writable loopEvent
 	client   *client
 	watchRequest
-	prefixCount int // Its part of quota.WatchedPrefixes.
+	prefixCount int // Its part of the quota that getResource names.
 
 	sources         []*announce.Watcher // One for each granted part of the requested prefix.
 	nextSourceIndex int                 // Of the source whose starts come first in the next output.
@@ -53,6 +53,13 @@ type watchRequest struct {
 	outlastsFIN bool
 }
 
+func (r *watchRequest) getResource() quota.Resource {
+	if r.leases != nil && r.leases.omitsNames {
+		return quota.IDStreamPrefixes
+	}
+	return quota.WatchedPrefixes
+}
+
 // watchCodec is the encoding of one announce stream. Its methods are called with Relay.mutex held.
 type watchCodec interface {
 	// newEncoder is called for each granted part of the prefix. suffixPrefix is that part relative to the requested one.
@@ -75,7 +82,7 @@ func (c *client) serveAnnouncements(stream transport.Stream, request watchReques
 		return c.recordRequestRefusal(refusalInvalidRequestName), false
 	}
 	prefixCount := max(len(prefixes), 1)
-	if refusal := c.listenerSession.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
+	if refusal := c.listenerSession.Acquire(request.getResource(), prefixCount); refusal != nil {
 		return c.recordRequestRefusal(*refusal), false
 	}
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), prefixCount).Delay())
@@ -117,7 +124,7 @@ func (w *announceWriter) handleEndLocked(err error) {
 	if w.removeWatchersLocked(w.sources); w.leases != nil {
 		w.client.removeLeasedStreamLocked(w)
 	}
-	w.client.quota.Release(quota.WatchedPrefixes, w.prefixCount)
+	w.client.quota.Release(w.getResource(), w.prefixCount)
 	w.chargeMemoryLocked()
 	w.stream.CancelRead(transport.CodeCancelled)
 	w.stream.CancelWrite(transport.CodeCancelled)

@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -49,5 +50,26 @@ func TestBlockedWatchHandlersDelayNoOtherWatch(t *testing.T) {
 		}
 		time.Sleep(2 * maxEndDelay)
 		require.Equal(t, eventCounts{1, 0}, recorder.getCounts())
+	})
+}
+
+func TestWatchCallsAtTheirLimitSurviveAMove(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const watchCount, nameCount = 20, 2000
+		fallback := startRelay(t, "fallback", "--max-credential-watched-prefixes", fmt.Sprint(watchCount))
+		draining := startRelay(t, "draining", "--peer", fallback.peerAddress)
+		publisher, watcher := dialClient(t, fallback.clientAddress), dialClient(t, draining.clientAddress, fallback.clientAddress)
+		require.NoError(t, publisher.Publish(nil, generateNames("live", nameCount)...))
+		var recorders []*eventRecorder
+		for index := range watchCount {
+			recorders = append(recorders, recordWatch(t, watcher, "live"))
+			recorders[index].waitForCounts(t, eventCounts{nameCount, 0}, setupTimeout)
+		}
+		draining.stopProcess(t, syscall.SIGTERM)
+		time.Sleep(2 * maxEndDelay)
+		require.NoError(t, publisher.Publish(nil, "live/later"))
+		for _, recorder := range recorders {
+			recorder.waitForCounts(t, eventCounts{nameCount + 1, 0}, maxStartDelay)
+		}
 	})
 }

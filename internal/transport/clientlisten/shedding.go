@@ -75,7 +75,7 @@ func (l *Listener) makeCandidate(session *Session) candidate {
 		c.tenant = credential
 	}
 	c.heldBytes = account.GetHeldBytes() + int64((len(session.PendingHeaders)+len(session.PendingGroups))*pendingHeaderBytes+
-		account.GetAmount(quota.WatchedPrefixes)*watcherBytes+int(session.LargeWriteCount.Load())*largeWriteBytes)
+		(account.GetAmount(quota.WatchedPrefixes)+account.GetAmount(quota.IDStreamPrefixes))*watcherBytes+int(session.LargeWriteCount.Load())*largeWriteBytes)
 	tableBytes := float64(max(l.getExcessTableBytes(account), 0)) * account.GetBroadcastShare()
 	c.admittedBytes = int64(connectionBytes+account.GetAmount(quota.Subscriptions)*subscriptionBytes) + int64(tableBytes)
 	return c
