@@ -29,6 +29,8 @@ type Status struct {
 	// Elapsed is the relay's clock at Time.
 	Elapsed time.Duration
 	Time    time.Time
+	// Lag is for how long the relay can have kept names whose leases have expired. The log lacks those ends.
+	Lag time.Duration
 	// RelayNames has the names that the relay knows, by relay ID.
 	RelayNames map[uint64]string
 }
@@ -81,7 +83,7 @@ func ServeStream(ctx context.Context, feed Feed, request Request, write func([]E
 	}
 	isReady := make(chan struct{})
 	close(isReady)
-	err := s.sendHeartbeat(ctx)
+	err := s.sendHeartbeat(ctx, true)
 	for err == nil {
 		var records []Record
 		var wakeUp <-chan struct{}
@@ -90,14 +92,14 @@ func ServeStream(ctx context.Context, feed Feed, request Request, write func([]E
 				s.snapshotCause = CausePositionLost
 			}
 		}
-		if records != nil || s.snapshotCause != "" && !s.status.LacksNames {
+		if records != nil || s.snapshotCause != "" && !s.status.LacksNames && s.status.Lag < HeartbeatInterval {
 			wakeUp = isReady
 		}
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-heartbeats.C:
-			err = s.sendHeartbeat(ctx)
+			err = s.sendHeartbeat(ctx, false)
 		case <-wakeUp:
 			if s.snapshotCause != "" {
 				err = s.sendSnapshot(ctx)
@@ -117,12 +119,21 @@ func (s *stream) describeRelay(eventType string) Event {
 	return event
 }
 
-func (s *stream) sendHeartbeat(ctx context.Context) (err error) {
+// sendHeartbeat states the time up to which the stream is complete. The first heartbeat instead lets the consumer measure the relay's clock.
+func (s *stream) sendHeartbeat(ctx context.Context, isFirst bool) (err error) {
 	if s.status, err = s.feed.GetStatus(ctx); err != nil {
 		return err
 	}
 	s.log.dropOldRecords(s.status.Elapsed)
-	return s.write([]Event{s.describeRelay(TypeHeartbeat)})
+	heartbeat := s.describeRelay(TypeHeartbeat)
+	if !isFirst && s.snapshotCause == "" {
+		lag := s.status.Lag
+		if unsent, _ := s.log.readRecords(s.sequence); unsent != nil {
+			lag = max(lag, s.status.Elapsed-unsent[0].Elapsed)
+		}
+		heartbeat.Time = heartbeat.Time.Add(-lag)
+	}
+	return s.write([]Event{heartbeat})
 }
 
 func (s *stream) describeRecord(record Record) Event {

@@ -27,6 +27,7 @@ type modelFeed struct {
 	live       map[string]uint64
 	lastID     uint64
 	lacksNames bool
+	lag        time.Duration
 }
 
 func newModelFeed() *modelFeed {
@@ -39,7 +40,7 @@ func (f *modelFeed) Close()       {}
 func (f *modelFeed) GetStatus(context.Context) (Status, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return Status{Relay: "a", LacksNames: f.lacksNames, Elapsed: time.Since(f.startTime), Time: time.Now()}, nil
+	return Status{Relay: "a", LacksNames: f.lacksNames, Elapsed: time.Since(f.startTime), Time: time.Now(), Lag: f.lag}, nil
 }
 
 func formatName(index int) string { return fmt.Sprintf("tenant-%d/%d", index%2, index) }
@@ -160,19 +161,51 @@ func TestLostPositionGivesSnapshot(t *testing.T) {
 	}
 }
 
-func TestSnapshotWaitsForTheTable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		feed, c := newModelFeed(), &consumer{t: t}
-		feed.lacksNames = true
-		c.followFeed(feed, "", func() { feed.changeNames(10) })
-		require.Empty(t, c.snapshotCauses)
-		require.Empty(t, c.position)
-		c.followFeed(feed, "", func() {
-			time.Sleep(time.Second)
-			feed.mutex.Lock()
-			defer feed.mutex.Unlock()
-			feed.lacksNames = false
+func TestSnapshotWaitsForTheTableAndForOverdueEnds(t *testing.T) {
+	for _, lacksNames := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			feed, c := newModelFeed(), &consumer{t: t}
+			if feed.lacksNames = lacksNames; !lacksNames {
+				feed.lag = HeartbeatInterval
+			}
+			c.followFeed(feed, "", func() { feed.changeNames(10) })
+			require.Empty(t, c.snapshotCauses)
+			require.Empty(t, c.position)
+			c.followFeed(feed, "", func() {
+				time.Sleep(time.Second)
+				feed.mutex.Lock()
+				defer feed.mutex.Unlock()
+				feed.lacksNames, feed.lag = false, 0
+			})
+			require.Equal(t, feed.listNames(""), c.live)
 		})
-		require.Equal(t, feed.listNames(""), c.live)
-	})
+	}
+}
+
+// A consumer of several relays takes a name that is still live at the time of a heartbeat for evidence from then.
+func TestHeartbeatOfAStarvedRelayPrecedesTheChangesThatItOvertakes(t *testing.T) {
+	for _, lag := range []time.Duration{0, HeartbeatInterval / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			feed, heartbeatCount := newModelFeed(), 0
+			feed.lag = lag
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var completeUntil time.Time
+			err := ServeStream(ctx, feed, Request{}, func(batch []Event) error {
+				for _, event := range batch {
+					if event.Type == TypeHeartbeat && event.Position != "" {
+						heartbeatCount, completeUntil = heartbeatCount+1, event.Time
+						require.GreaterOrEqual(t, time.Since(event.Time), lag)
+					} else if event.Position != "" {
+						require.False(t, event.Time.Before(completeUntil.Truncate(time.Millisecond)))
+					}
+				}
+				feed.changeNames(1)
+				time.Sleep(2 * HeartbeatInterval) // Both a change and a heartbeat are then due.
+				return nil
+			})
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.Positive(t, heartbeatCount)
+		})
+	}
 }

@@ -93,7 +93,7 @@ func (f eventFeed) GetStatus(ctx context.Context) (events.Status, error) {
 		status := events.Status{
 			Relay: r.initialSettings.Name, State: string(r.getStateLocked()), LacksNames: r.isSynchronizingLocked(),
 			LacksTable: r.getTableStateLocked() != admin.StateReady,
-			Elapsed:    now, Time: time.Now(), RelayNames: map[uint64]string{r.id: r.initialSettings.Name},
+			Elapsed:    now, Time: time.Now(), Lag: r.node.GetExpiryLag(), RelayNames: map[uint64]string{r.id: r.initialSettings.Name},
 		}
 		for id, p := range r.peers {
 			status.RelayNames[id] = p.peerName

@@ -149,3 +149,21 @@ func TestOverloadedRelayEndsASilentPublisherEarly(t *testing.T) {
 		require.NotNil(t, edge.FindAnnounced("live"))
 	}
 }
+
+func TestExpiryLagCoversAnOverdueTickAndTheRenewalAfterAPause(t *testing.T) {
+	const pauseDuration = 5 * time.Second
+	m := nodetest.NewMesh(t, 1)
+	r := m.Relays[0]
+	require.Zero(t, r.GetExpiryLag())
+	m.Now = r.GetNextTick() + time.Second
+	r.Advance(m.Now)
+	require.Equal(t, time.Second, r.GetExpiryLag())
+	m.AdvanceTime(timing.Tick)
+	require.Zero(t, r.GetExpiryLag())
+
+	r.PauseProcess(pauseDuration)
+	m.AdvanceTime(timing.MaxRenewalTimeout)
+	require.Greater(t, r.GetExpiryLag(), pauseDuration)
+	m.AdvanceTime(timing.Tick)
+	require.Zero(t, r.GetExpiryLag())
+}
