@@ -34,13 +34,13 @@ The path alone would not do, since a border behind a draining relay lacks one wh
 
 ## Results
 
-| Schedules | Before | After |
-| --- | --- | --- |
-| 1,500 of a first `external-detours`, with up to three publishers of a name: false ends | 168 | 1 in the first 1,000, of another kind, once changes between live publishers were excused |
+A first version of `external-detours` had false ends in 168 of 1,500 schedules. Most of those were changes between two live publishers, which no border can avoid: 45 of 400 schedules
+still had one after the first rules. They are now excused after a fault.
 
-FINAL
+With 40,000 exported names and no traffic, a link's review takes 54 to 63 ms of CPU time a second, against 43 to 52 ms before. With 400 names both take 0.5 to 0.9 ms. Those are three alternating runs on a busy host.
 
 ## What remains
 
 An external relay passes on one publisher of a name, and a border offers a new one only after its own gap. Takeovers therefore add up, by about 2 s for each external relay, and a successor that vanishes hides the standby until its lease expires.
 Offering a publication during the gap would shorten that, but would let the external relay's own subscribers see a name reappear.
+Withdrawing a silent publisher early would end it at the relays that still announce it, if it is only late.

@@ -17,6 +17,15 @@ func (g *generator) cutNamedLink(at time.Duration, first, second string) {
 	g.addEvent(trace.Event{Type: trace.Cut, Time: at, A: g.getNamedRelay(first), B: g.getNamedRelay(second)})
 }
 
+// isolateUntilHeal makes a relay of the first chain lose its links one after another, and then heals the one to M. The fifth link is the slow detour.
+func (g *generator) isolateUntilHeal(relayName, childName string) {
+	g.schedule.Links[4].Delay = 300 * time.Millisecond
+	g.cutNamedLink(0, relayName, "M")
+	g.cutNamedLink(10*time.Second, relayName, childName)
+	g.cutNamedLink(20*time.Second, "o", relayName)
+	g.addEvent(trace.Event{Type: trace.Heal, Time: 30 * time.Second, A: g.getNamedRelay(relayName), B: g.getNamedRelay("M")})
+}
+
 // The first relay of each topology has the publisher, and every relay keeps a working path to it.
 func TestRoutesThroughAnExternalRelayFollowTheMesh(t *testing.T) {
 	for name, testCase := range map[string]struct {
@@ -31,8 +40,9 @@ func TestRoutesThroughAnExternalRelayFollowTheMesh(t *testing.T) {
 			g.cutNamedLink(10*time.Second, "near", "distant")
 			g.cutNamedLink(21*time.Second, "o", "near")
 		}},
-		"withheld route in a ring": {"O-near-FIRST-SECOND-distant-a-b-c-O", func(g *generator) { g.cutNamedLink(10*time.Second, "O", "near") }},
-		"ring reversal":            {"o-a-b-c-D-e-f-g-H-i-j-K-l-o", func(g *generator) { g.cutNamedLink(10*time.Second, "o", "a") }},
+		"obsolete hop list of the only route": {"o-near-distant-M-near o-distant", func(g *generator) { g.isolateUntilHeal("near", "distant") }},
+		"withheld route in a ring":            {"O-near-FIRST-SECOND-distant-a-b-c-O", func(g *generator) { g.cutNamedLink(10*time.Second, "O", "near") }},
+		"ring reversal":                       {"o-a-b-c-D-e-f-g-H-i-j-K-l-o", func(g *generator) { g.cutNamedLink(10*time.Second, "o", "a") }},
 		"hop limit": {"o-border-M-p-q-r-s-t o-a-b-c-d-e-f-g-h-i-j-k-l-border", func(g *generator) {
 			g.schedule.Links[0].Delay = 200 * time.Millisecond
 		}},
@@ -77,17 +87,28 @@ func TestStandbyAtABorderWithoutTransitStartsBehindAnExternalRelay(t *testing.T)
 	assert.Empty(t, result.Violations)
 }
 
+// N discards the hop list as a loop. To repeat it would restart the name for the subscribers of M, which has no other route.
+func TestObsoleteHopListOfTheOnlyRouteNamesNoExternalRelay(t *testing.T) {
+	testsupport.ExpectFailure(t, findMissingName(t, runExternalScenario("o-N-distant-M-N o-distant N-far", func(g *generator) { g.isolateUntilHeal("N", "distant") })))
+}
+
+// findMissingName requires that result has no other kind of violation.
+func findMissingName(t *testing.T, result Result) (violation error) {
+	for _, found := range result.Violations {
+		require.Equal(t, check.Missing, found.Kind, found)
+		violation = fmt.Errorf("%v", found)
+	}
+	return violation
+}
+
 // The successor vanishes in the gap of its takeover at a. D prefers its route until its lease expires, and so hides the standby.
 func TestStandbyBehindAnExternalRelayStartsInTimeAfterItsSuccessorHasVanished(t *testing.T) {
 	var violation error
 	for leaveAt := 11 * time.Second; leaveAt < 14*time.Second && violation == nil; leaveAt += 100 * time.Millisecond {
-		for _, found := range runExternalScenario("O-D-a D-c", func(g *generator) {
+		violation = findMissingName(t, runExternalScenario("O-D-a D-c", func(g *generator) {
 			g.addEvent(trace.Event{Type: trace.Publish, Time: 10 * time.Second, Relay: g.getNamedRelay("c"), Name: "live"})
 			g.addEvent(trace.Event{Type: trace.Unpublish, Time: leaveAt, Relay: g.getNamedRelay("c"), Name: "live", Silent: true})
-		}).Violations {
-			require.Equal(t, check.Missing, found.Kind, found)
-			violation = fmt.Errorf("%v", found)
-		}
+		}))
 	}
 	testsupport.ExpectFailure(t, violation)
 }

@@ -204,6 +204,10 @@ func TestRefusalByAFurtherExternalRelayDoesNotProlongAVanishedPublisher(t *testi
 	assert.NoError(t, findSeedViolations(generateExternal, 1018, 2563, 9146, 9252))
 }
 
+func TestFirstAnswerBehindAFurtherExternalRelayRenewsALeaseBesideNewerEvidence(t *testing.T) {
+	assert.NoError(t, findSeedViolations(generateExternal, 100042))
+}
+
 func TestProbeThatReachesAnotherPublisherDoesNotProlongAVanishedOne(t *testing.T) {
 	assert.NoError(t, findSeedViolations(generateExternalPublishers, 2530))
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // A successor's random hop ID can be lower or higher than its predecessor's, so the test has several.
@@ -41,9 +39,5 @@ func TestForeignSuccessorStartsInTimeOnALongPath(t *testing.T) {
 		maxDelay = max(maxDelay, edge.getEventTimes(name)[2].Sub(publishTime))
 	}
 	t.Logf("the last successor started after %s", maxDelay)
-	var violation error
-	if maxDelay > startLimit {
-		violation = fmt.Errorf("a successor started after %s, expected at most %s", maxDelay, startLimit)
-	}
-	testsupport.ExpectFailure(t, violation)
+	assert.LessOrEqual(t, maxDelay, startLimit)
 }

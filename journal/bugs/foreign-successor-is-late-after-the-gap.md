@@ -1,7 +1,9 @@
-# A foreign successor starts late on a long path (open)
+# A foreign successor started late on a long path
 
 - **Found by** `interop/moqrelay/run`, which CI does not run.
-- **How it shows:** Behind two external relays on links of 75 ms, the last of 16 successors starts after 5.1 s instead of at most 3 s, in 4 of 4 runs.
-- **Cause:** Not traced. The suspect is [the gap of a takeover](../takeover-gap.md), which waits for evidence from after the end, and a border's evidence is older than an origin's.
-- **Fix:** None was tried. The gap stays, since a reappearance is worse than a late start.
-- **Test:** `TestForeignSuccessorStartsInTimeOnALongPath` was an ordinary test, and is now an expected failure with the same limit.
+- **How it showed:** Behind two external relays on links of 75 ms, the last of 16 successors started after 5.1 s instead of at most 3 s, in 4 of 4 runs.
+- **Cause:** [The gap of a takeover](../takeover-gap.md) waits for evidence from 0.4 s after the end, and a query's evidence is 1.35 s old. Each of the two borders waited that long in turn.
+- **Fix:** A border probes a publisher whose name has a recent gate, which dates the evidence exactly. That gave 3.2 s, and twice the rate of probes gave 2.7 s. It needs a moq-lite-04 publisher at the border's neighbor.
+- **Failed attempt:** The same for a name that returns with the same hop ID. Borders that count its restarts differently then no longer agreed within the gap, which caused a second restart.
+- **Tests:** `TestForeignSuccessorStartsInTimeOnALongPath` and `TestForeignStandbyStartsInTimeBehindASecondExternalRelay`.
+- **Cost:** Four probes a second for 4.55 s after each gate, which `moq-relay` logs.

@@ -25,7 +25,7 @@ type claim struct {
 	renewedAt, confirmedAt timing.Time
 	// minHeardAt is the time from which evidence counts.
 	minHeardAt timing.Time
-	// responder is that of the hint. It is nil for a foreign route, and for one that passes through this relay.
+	// responder is that of the hint. It is nil for a foreign route, and for one that can only be this relay's own.
 	responder *responder
 }
 
@@ -56,8 +56,9 @@ func (l *Link) refreshClaim(b *broadcast) {
 	if !isNeeded {
 		return
 	}
-	responderID := b.hint.getResponderID()
-	if slices.Contains(b.hint.relays, l.table.GetRelayID()) {
+	// A hop list that names this relay can be obsolete. It is verified if no other link has a route, since the responder checks its real chain.
+	responderID, isReflected := b.hint.getResponderID(), slices.Contains(b.hint.relays, l.table.GetRelayID())
+	if isReflected && (responderID == l.table.GetRelayID() || record != nil && !isLost(record) && record.GetOwner() != l.config.Peer.Owner) {
 		responderID = 0
 	}
 	if b.claim == nil {
@@ -65,7 +66,7 @@ func (l *Link) refreshClaim(b *broadcast) {
 		if !b.hint.isFromMesh() {
 			l.probePublisher(b)
 		}
-		if responderID == 0 {
+		if responderID == 0 || isReflected {
 			l.sendUrgentQuery(b)
 		}
 	}

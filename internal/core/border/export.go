@@ -49,11 +49,17 @@ func isLost(p *claims.Publication) bool {
 	return !p.IsRouted() || !p.IsReachable() && p.IsOriginStalled()
 }
 
-// reviewLostRoutes refreshes the names for which isLost may have changed without a report from the table.
+// reviewLostRoutes refreshes the names for which isLost has changed without a report from the table. One name stands for its listed chain.
 func (l *Link) reviewLostRoutes() {
+	now := l.table.GetTime()
 	for _, b := range slices.Backward(l.broadcasts.members) {
-		if b.export.status == exportLost || b.hasListedRecord() && isLost(b.listing.record) {
+		c, isExportLost := b.listing.chain, b.export.status == exportLost
+		switch {
+		case !isExportLost && (c == nil || c.routedAt == now) || !b.hasListedRecord():
+		case isLost(b.listing.record) != isExportLost:
 			l.refreshBroadcast(b)
+		case c != nil:
+			c.routedAt = now
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 type listing struct {
 	publication uint64 // 0 if they say nothing.
 	key         uint64
-	// chain is nil while the publication has no route to offer. Otherwise record is its record, as of the last refreshListing.
+	// chain is nil while the publication has no route to offer. record is its record, as of the last refreshListing.
 	chain  *listedChain
 	record *claims.Publication
 	// tracks are the answers to subscriptions to this name.
@@ -39,6 +39,7 @@ type listedChain struct {
 	heardAt, newestAt, scannedAt timing.Time
 	// reportedHeardAt was heardAt at reportedAt.
 	reportedAt, reportedHeardAt timing.Time
+	routedAt                    timing.Time // When reviewLostRoutes last found that the route works.
 }
 
 type exportState struct {
@@ -141,16 +142,16 @@ func (l *Link) reviewListings() {
 	}
 }
 
-// hasListedRecord reports whether b is listed on a chain, and its record still is that live publication. The table reports no end of a standby.
+// hasListedRecord reports whether the record of b.listing still is that live publication. The table reports no end of a standby.
 func (b *broadcast) hasListedRecord() bool {
 	listed := &b.listing
-	return listed.chain != nil && listed.record.ID == listed.publication && listed.record.GetName() == b.name && !listed.record.IsEnded()
+	return listed.record != nil && listed.record.ID == listed.publication && listed.record.GetName() == b.name && !listed.record.IsEnded()
 }
 
 // scanListing is refreshListing for a name whose route has not changed. It spares most names the lookup in the table.
 func (l *Link) scanListing(b *broadcast) {
 	listed := &b.listing
-	if c := listed.chain; b.hasListedRecord() {
+	if c := listed.chain; c != nil && b.hasListedRecord() {
 		if heardAt := listed.record.GetHeardAt(); c.newestAt-heardAt <= evidenceTimeout {
 			if c.scannedAt == timing.Infinity && l.table.GetTime()-heardAt > timing.UrgentStampAge {
 				listed.record.RequestEvidence(l.table.GetTime()) // The requests of the relays behind the external relay do not arrive.

@@ -33,6 +33,7 @@ const (
 const (
 	pathQueried = iota
 	pathProbed
+	pathUncertain
 )
 
 // Probe is a subscription that is meant to be refused. Its end shows that a foreign publisher is alive.
@@ -52,6 +53,8 @@ type foreignPublisher struct {
 	name                           string // One that the publisher has announced.
 	usedAt, probedAt, probeEndedAt timing.Time
 	probeCount                     int
+	// hasGate is set if one of its names has had a recent gate since the last probe. The next one then comes in half the time.
+	hasGate bool
 
 	// An external relay that times a publisher out ends a probe like a refusal. An answer is therefore pending until a later
 	// query shows the route. It then sets answeredAt, and heardAt too if the probe is known to have reached the publisher.
@@ -91,7 +94,10 @@ func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 				l.withdrawClaim(b.claim)
 				return
 			}
-			heardAt = min(heardAt, p.dateAnswers(b.hint, queriedAt)-l.config.RoundTrip/2)
+			answeredAt, isCertain := p.dateAnswers(b.hint, queriedAt)
+			if heardAt = min(heardAt, answeredAt-l.config.RoundTrip/2); !isCertain {
+				path = pathUncertain // Such old evidence would be left out of the other set, or hold back its stamps.
+			}
 		}
 		if queriedAt-p.heardAt < timing.Lease {
 			heardAt, path = max(heardAt, min(p.heardAt, queriedAt)), pathProbed
@@ -111,11 +117,12 @@ func (p *foreignPublisher) confirmAnswer(route announcement, maxAnsweredAt timin
 
 // dateAnswers returns when the publisher counts as having answered. A further external relay refuses probes
 // itself once it has lost the route, so the last answer counts in full only if the route has outlasted it.
-func (p *foreignPublisher) dateAnswers(route announcement, queriedAt timing.Time) timing.Time {
+func (p *foreignPublisher) dateAnswers(route announcement, queriedAt timing.Time) (answeredAt timing.Time, isCertain bool) {
 	if len(route.relays) == 1 || queriedAt-p.answeredAt >= maxEndDelay {
-		return p.answeredAt
+		return p.answeredAt, true
 	}
-	return max(p.previousAnsweredAt, p.answeredAt-confirmationAge-maxEndDelay)
+	timeoutStartAt := p.answeredAt - confirmationAge - maxEndDelay
+	return max(p.previousAnsweredAt, timeoutStartAt), p.previousAnsweredAt >= timeoutStartAt
 }
 
 func (a announcement) getPublisherKey() publisherKey {
@@ -132,7 +139,8 @@ func (l *Link) hasRecentGate(b *broadcast) bool {
 // probePublisher keeps probing the publisher of a foreign hint for a lease. It returns nil if queries suffice: its
 // relay soon notices a vanished publisher, and the age that this costs delays no start and has to cross no long path.
 func (l *Link) probePublisher(b *broadcast) *foreignPublisher {
-	if l.hasTimelyEnds(b.hint) && !l.hasLongPath && !l.hasRecentGate(b) {
+	hasGate := l.hasRecentGate(b)
+	if l.hasTimelyEnds(b.hint) && !l.hasLongPath && !hasGate {
 		return nil
 	}
 	key := b.hint.getPublisherKey()
@@ -142,6 +150,7 @@ func (l *Link) probePublisher(b *broadcast) *foreignPublisher {
 		l.publishersByKey[key], l.publishers = p, append(l.publishers, p)
 		l.sendProbe(p)
 	}
+	p.hasGate = p.hasGate || hasGate
 	if p.usedAt = l.table.GetTime(); strings.Count(b.name, "/")+1 < v1.MaxPathSegments { // The external relay refuses a longer path itself.
 		p.name = b.name
 	}
@@ -156,7 +165,7 @@ func (l *Link) sendProbes() {
 			delete(l.publishersByKey, p.key)
 			return true
 		}
-		if now-p.probedAt > interval-timing.Tick/2 {
+		if elapsed := now - p.probedAt + timing.Tick/2; elapsed > interval || p.hasGate && elapsed > interval/2 {
 			l.sendProbe(p)
 		}
 		return false
@@ -164,7 +173,7 @@ func (l *Link) sendProbes() {
 }
 
 func (l *Link) sendProbe(p *foreignPublisher) {
-	p.probedAt = l.table.GetTime()
+	p.probedAt, p.hasGate = l.table.GetTime(), false
 	p.probeCount++
 	l.openProbe(&Probe{publisher: p, sentAt: p.probedAt, Request: v1.Subscribe{
 		ID:        l.allocateSubscribeID(),
