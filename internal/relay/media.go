@@ -27,6 +27,7 @@ type mediaHub struct {
 	memory      hubMemory
 	counts      mediaCounts
 	unknownLogs *unknownLogs
+	evictions   *driver.SharedEvictions // That of all hubs.
 	// shedTimes has the tracks that have shed a subscriber within refusalDuration, and maybe earlier.
 	shedTimes map[media.Track]time.Duration
 
@@ -48,8 +49,8 @@ type mediaStatistics struct {
 }
 
 // newMediaHub returns one of hubCount hubs.
-func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int) *mediaHub {
-	h := &mediaHub{relay: r, loop: driver.NewLoop(), shedTimes: map[media.Track]time.Duration{}}
+func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int, evictions *driver.SharedEvictions) *mediaHub {
+	h := &mediaHub{relay: r, loop: driver.NewLoop(), evictions: evictions, shedTimes: map[media.Track]time.Duration{}}
 	h.router, h.memory = &router{Relay: r, hub: h}, hubMemory{mediaLimits: r.getMediaLimits(), hubCount: hubCount}
 	h.node = media.NewNode(media.Config{
 		Router: h.router, RelayID: r.id, GetTenant: getTenant, OnBroadcastUse: h.router.setNameUsed, OnLoss: h.logLoss, OnEviction: h.loop.HandleEviction,
@@ -60,7 +61,7 @@ func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int) *mediaHub {
 	h.loop.SetCPUMonitor(r.admission.monitor.IsShortOfCPU)
 	h.loop.SetRoundEnd(h.finishRound)
 	h.loop.LimitHeldBytes(driver.HeldLimit{
-		MaxBytes: h.memory.getHeldLimit(), GetTenant: getTenant,
+		MaxBytes: h.memory.getHeldLimit(), Evictions: evictions, GetTenant: getTenant,
 		OnClose: func(session *driver.Session) {
 			r.logLimited("closed a session whose incomplete frames or unread output exhaust max-cache-mib",
 				"address", session.GetTransport().GetRemoteAddress().String())

@@ -163,6 +163,7 @@ func (f *Flow) RequestTurn() {
 // Close resets all streams of the flow. No handler is called afterwards.
 func (f *Flow) Close(code transport.ErrorCode) {
 	f.isClosed, f.isTurnRequested = true, false
+	f.stopAwaitingSpace()
 	for len(f.streams) > 0 {
 		f.streams[len(f.streams)-1].CancelWrite(code)
 	}

@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 func TestEvictedPayloadCountsOnceAndShedsTheFlowsOfTheLargestTenant(t *testing.T) {
 	const payloadBytes = 1 << 20
 	loop := NewLoop()
-	loop.LimitHeldBytes(HeldLimit{MaxBytes: 3 * payloadBytes, GetTenant: func(broadcast string) string { return broadcast[:1] }})
+	loop.LimitHeldBytes(HeldLimit{MaxBytes: 3 * payloadBytes, Evictions: &SharedEvictions{}, GetTenant: func(broadcast string) string { return broadcast[:1] }})
 	peer := &Session{loop: loop, events: instantSession{}}
 	var shed []string
 	queuePayload := func(broadcast string, payload []byte) {
@@ -36,4 +38,23 @@ func TestEvictedPayloadCountsOnceAndShedsTheFlowsOfTheLargestTenant(t *testing.T
 	}
 	require.Less(t, loop.GetHeldBytes(), minHeavyBytes)
 	require.Empty(t, loop.memory.payloads)
+}
+
+func TestPayloadThatSeveralLoopsHaveEvictedCountsOnce(t *testing.T) {
+	payload, evictions := make([]byte, 1<<20), &SharedEvictions{}
+	var flows []*Flow
+	for range 3 {
+		loop := NewLoop()
+		loop.LimitHeldBytes(HeldLimit{Evictions: evictions})
+		flow := (&Session{loop: loop, events: instantSession{}}).NewFlow(FlowConfig{})
+		flow.OpenGroup(0, nil).WriteFrame(nil, payload)
+		loop.HandleEviction(payload)
+		flows = append(flows, flow)
+	}
+	for index, flow := range flows {
+		require.Equal(t, (2-index)*len(payload), evictions.GetDuplicateBytes())
+		flow.Close(transport.CodeCancelled)
+	}
+	require.Zero(t, evictions.GetDuplicateBytes())
+	require.Empty(t, evictions.loopCounts)
 }

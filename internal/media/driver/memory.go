@@ -24,7 +24,8 @@ type memoryState struct {
 
 // HeldLimit is the argument of Loop.LimitHeldBytes.
 type HeldLimit struct {
-	MaxBytes int
+	MaxBytes  int
+	Evictions *SharedEvictions // The same for all loops whose caches share payloads.
 	// GetTenant returns the owner of a broadcast. The transfers between relays belong to no credential, so they are grouped by that.
 	GetTenant func(broadcast string) string
 	// OnClose is called after a session was closed for the limit, and OnShedInput after an InputTransfer was shed.

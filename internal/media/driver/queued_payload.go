@@ -2,6 +2,8 @@ package driver
 
 import (
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/relaymesh/relaymesh/internal/media"
 )
@@ -16,6 +18,38 @@ type queuedPayloads struct {
 	evictedBytes int
 }
 
+// SharedEvictions finds the evicted payloads that several loops of a process count. It is safe for concurrent use.
+type SharedEvictions struct {
+	mutex          sync.Mutex
+	loopCounts     map[*byte]int // By first byte.
+	duplicateBytes int
+}
+
+// GetDuplicateBytes returns by how much the sum of all Loop.GetHeldBytes exceeds the memory.
+func (e *SharedEvictions) GetDuplicateBytes() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.duplicateBytes
+}
+
+// addEvicted adds p to the evicted payloads if sign is 1, and removes it if that is -1.
+func (m *memoryState) addEvicted(p *queuedPayload, sign int) {
+	m.evictedBytes += sign * p.byteCount
+	e := m.Evictions
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.loopCounts == nil {
+		e.loopCounts = map[*byte]int{}
+	}
+	previousCount := e.loopCounts[p.firstByte]
+	switch e.loopCounts[p.firstByte] += sign; {
+	case previousCount+sign == 0:
+		delete(e.loopCounts, p.firstByte)
+	case previousCount > 0:
+		e.duplicateBytes += sign * p.byteCount
+	}
+}
+
 type queuedPayload struct {
 	firstByte             *byte
 	byteCount, chunkCount int
@@ -28,7 +62,8 @@ func (l *Loop) HandleEviction(payload []byte) {
 		return
 	}
 	if p := l.memory.payloads[&payload[0]]; p != nil && !p.isEvicted {
-		p.isEvicted, l.memory.evictedBytes = true, l.memory.evictedBytes+p.byteCount
+		p.isEvicted = true
+		l.memory.addEvicted(p, 1)
 	}
 }
 
@@ -56,10 +91,10 @@ func (s *Session) releasePayload(p *queuedPayload) {
 	if s.payloadBytes -= p.byteCount; s.payloadBytes+media.MaxObjectBytes <= maxSessionPayloadBytes {
 		s.resumeWaitingFlows()
 	}
-	q := &s.loop.memory.queuedPayloads
+	q := &s.loop.memory
 	if p.chunkCount--; p.chunkCount == 0 {
 		if delete(q.payloads, p.firstByte); p.isEvicted {
-			q.evictedBytes -= p.byteCount
+			q.addEvicted(p, -1)
 		}
 	}
 }
@@ -80,12 +115,18 @@ func (f *Flow) AwaitPayloadSpace() {
 	}
 }
 
+func (f *Flow) stopAwaitingSpace() {
+	if waiting := &f.session.waitingFlows; f.awaitsSpace {
+		f.awaitsSpace = false
+		*waiting = queue[*Flow]{items: slices.DeleteFunc(waiting.getItems(), func(other *Flow) bool { return other == f })}
+	}
+}
+
 func (s *Session) resumeWaitingFlows() {
 	for s.waitingFlows.getLength() > 0 {
 		f := s.waitingFlows.popItem()
-		if f.awaitsSpace = false; !f.isClosed {
-			f.RequestTurn()
-		}
+		f.awaitsSpace = false
+		f.RequestTurn()
 	}
 }
 
