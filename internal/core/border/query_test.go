@@ -1,6 +1,7 @@
 package border
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -146,6 +148,23 @@ func TestPublisherBehindAFurtherExternalRelayMustAnswerProbes(t *testing.T) {
 		f.offerNames(hops, "x")()
 	})
 	assert.Nil(t, f.relay.FindAnnounced("x"))
+}
+
+// A busy moq-relay has taken 3 s to drop a publisher. Only probes would show that, and it logs each of them.
+func TestVanishedPublisherEndsInTimeAtAnExternalRelayThatExceedsItsIdleTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.startNames(foreignHops, "x")
+	f.advanceTime(3*time.Second, func() {
+		f.probes = nil
+		f.offerNames(foreignHops, "x")()
+	})
+	f.announceNames(nil, "x")
+	f.advanceTime(2*time.Second, nil)
+	var violation error
+	if f.relay.FindAnnounced("x") != nil {
+		violation = errors.New("x is announced 5 s after its publisher has vanished")
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestNamesOfAForeignPublisherKeepDistinctOrdinalsThatAreReused(t *testing.T) {
