@@ -87,6 +87,22 @@ func TestStandbyAtABorderWithoutTransitStartsBehindAnExternalRelay(t *testing.T)
 	assert.Empty(t, result.Violations)
 }
 
+func TestStandbysOfTwoBordersDoNotDisplaceEachOtherForever(t *testing.T) {
+	for delay := 10 * time.Millisecond; delay <= 70*time.Millisecond; delay += 20 * time.Millisecond {
+		result := runExternalScenario("first-primary-M-first primary-second-M M-far", func(g *generator) {
+			g.schedule.Links[2].Delay, g.schedule.Links[4].Delay = delay, delay
+			second := g.getNamedRelay("second")
+			g.schedule.Relays[0].NoTransit, g.schedule.Relays[second].NoTransit = true, true
+			g.addEvent(trace.Event{Type: trace.Publish, Relay: second, Name: "live"})
+			g.addEvent(trace.Event{Type: trace.Publish, Time: 2 * time.Second, Relay: g.getNamedRelay("primary"), Name: "live"})
+			g.cutNamedLink(10*time.Second, "primary", "M")
+			g.addEvent(trace.Event{Type: trace.Mark, Label: externalSessionFaultsLabel})
+		})
+		assert.Empty(t, result.Violations, delay)
+		assert.LessOrEqual(t, result.ExternalEnds, 5, "delay %v: at most one for each of the takeover, the cut and the three departures", delay)
+	}
+}
+
 // N discards the hop list as a loop. To repeat it would restart the name for the subscribers of M, which has no other route.
 func TestObsoleteHopListOfTheOnlyRouteNamesNoExternalRelay(t *testing.T) {
 	testsupport.ExpectFailure(t, findMissingName(t, runExternalScenario("o-N-distant-M-N o-distant N-far", func(g *generator) { g.isolateUntilHeal("N", "distant") })))

@@ -145,6 +145,8 @@ func (l *Link) handleOtherRoute(b *broadcast, queriedAt timing.Time) (isChanged 
 	switch {
 	case !e.awaitsOtherRoute(queriedAt), e.status != exportStandby && b.hint.publication != e.publication:
 		return false
+	case e.status == exportStandby && b.hint.publication <= e.publication: // Two standbys would displace each other forever.
+		return false
 	case e.status == exportLost && otherID > l.table.GetRelayID() && !slices.Contains(e.chain, otherID): // A border on the chain does not see this route.
 		return false
 	}
