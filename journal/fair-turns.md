@@ -34,5 +34,6 @@ The bytes of a turn do not bound its time if names have many publishers, so a tu
 ## What remains
 
 Sessions that have broadcasts are never deferred. If their input exceeds what their share of the turns reads within a lease, their own names expire until it is read.
-`TestBacklogOfStartsEndsNoBroadcastOfItsSession` is that expected failure. Two fixes were designed and not built. A scan of the backlog for ends protects only input below the stream's window.
+`TestBacklogOfStartsEndsNoBroadcastOfItsSession` is that expected failure. When each session of the herd above had one name beforehand, 26,938 of 500,000 watched names ended falsely in one run, and none of the other tenant.
+Two fixes were designed and not built. A scan of the backlog for ends protects only input below the stream's window.
 Parsing all input at once and queueing only its starts is general, but changes the order of refusals, echoes and announce IDs in four protocols.

@@ -29,6 +29,9 @@ the encoders. Leased streams need each origin that a broadcast has left, so that
 | The same per end and watcher | 19 to 26 ns | 46 to 61 ns |
 | `BenchmarkMesh`, 40,000 names, one watcher: a start and an end, best of 12 | 700 and 790 ns | 790 and 880 ns |
 | The same: heap per name | 220 bytes | 241 bytes |
+| `bench edge announce`, four runs: storm p99 at narrow watchers, and at followers | 158 (157-188), 226 (223-324) ms | 138 (138-184), 239 (225-305) ms |
+| `uneven-storm` with 50 relays on four cores, seven seeds: p99 of starts beside ends | 271 (249-302) ms | 287 (231-481) ms |
+| The same: CPU time of that phase, and median RSS | 12.8 (12.1-13.1) s, 45 MiB | 12.9 (12.1-13.6) s, 47 MiB |
 
 The host was shared, and single runs varied by a factor of two. Watchers no longer share the encoding of an end, which is the largest cost.
 At first an end cost 200 to 300 ns more than before, in cache misses on its slot and later on its name. Both are now prefetched in batches.
