@@ -155,6 +155,7 @@ func (a *Announcer) Tick() {
 	}
 	a.holdingWatchers = nil
 	a.rescanAfterReroutes()
+	a.removeDeliveredRestarts()
 }
 
 // AddWatcher adds a watcher, whose first output is all matching broadcasts that are announced.
