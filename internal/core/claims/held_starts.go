@@ -37,11 +37,16 @@ func (p *Publication) RecordContention() {
 	}
 }
 
+// IsInBacklog reports whether starts are held, and p is one of the claims for which they wait.
+func (p *Publication) IsInBacklog() bool {
+	t := p.origin.table
+	return t.backlogEnd != timing.Never && !p.IsLocal() && t.isInBacklog(p.origin.findMemberAge(p.ID))
+}
+
 // HoldStart reports whether p must wait to start its name for the first time. Listener.HandleChange then follows the hold.
 func (p *Publication) HoldStart() (isHeld bool) {
-	t := p.origin.table
-	if isHeld = t.backlogEnd != timing.Never && !p.IsLocal() && t.isInBacklog(p.origin.findMemberAge(p.ID)); isHeld {
-		t.heldIndexes = append(t.heldIndexes, p.Index)
+	if isHeld = p.IsInBacklog(); isHeld {
+		p.origin.table.heldIndexes = append(p.origin.table.heldIndexes, p.Index)
 	}
 	return isHeld
 }

@@ -76,3 +76,16 @@ func TestHoldEndsWhenTheClaimsOfItsBacklogStop(t *testing.T) {
 	runLateTicks(m.Mesh, backlogLateness, timing.FreshAge+time.Second)
 	require.Greater(t, m.edge.CountAnnounced(), backlogNameCount)
 }
+
+// The members of other join without a fresh stamp, like publications that have become reachable.
+func TestTakeoverInABacklogDoesNotWaitForItsOtherClaims(t *testing.T) {
+	m := startBacklog(t, backlogLateness, "contested", 0)
+	m.edge.Publish("local")
+	output := m.other.GetEndpoint(m.edge)
+	output.IsCut, output.Remote.ReadBytesPerSecond = true, 20_000
+	runLateTicks(m.Mesh, backlogLateness, timing.FreshAge)
+	m.other.Publish(append([]string{"local"}, nodetest.GenerateNames(2*backlogNameCount, 1000)...)...)
+	output.IsCut = false
+	runLateTicks(m.Mesh, backlogLateness, 4*time.Second)
+	require.Equal(t, m.other.ID, m.edge.FindAnnounced("local").GetOriginID())
+}
