@@ -229,3 +229,21 @@ func TestRetransmittedStartReachesTheDrainingRelayFirst(t *testing.T) {
 	})
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestWatchThatMovesInTheGapOfATakeoverStartsOnlyTheWinner(t *testing.T) {
+	runWithProtocol(t, transport.ProtocolClient, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		previousStream, previous := relay.acceptLeasedStream(time.Time{}), *relay
+		relay.send(previousStream, encodeRunActive(firstID, otherUnrankedRun), encodeEnded("live"))
+		require.Len(t, events.takeItems(), 2)
+		relay.start()
+		previous.sendGoaway()
+		stream := relay.acceptLeasedStream(time.Time{})
+		relay.send(previousStream, encodeRunActive(secondID, unrankedRun))
+		relay.send(stream, encodeRunActive(firstID, otherUnrankedRun))
+		advanceTime(2 * time.Second)
+		relay.send(stream, encodeEnded("live"), encodeRunActive(secondID, unrankedRun))
+		advanceTime(time.Minute)
+		assert.Equal(t, []Event{{"live", true, secondID}}, events.takeItems())
+	})
+}

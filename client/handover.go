@@ -49,7 +49,7 @@ func (v *view) scheduleExpiryCheck(delay time.Duration, expireLocked func()) {
 	})
 }
 
-// isReplaced reports whether the client has a newer session. Such a stream still ends and renews its entries, but starts none.
+// isReplaced reports whether the client has a newer session. Such a stream still ends and renews its entries, but starts only the winner of a takeover.
 func (s *announceStream) isReplaced() bool {
 	select {
 	case <-s.sessionChange:
@@ -57,6 +57,13 @@ func (s *announceStream) isReplaced() bool {
 	default:
 		return false
 	}
+}
+
+// completesTakeoverLocked reports whether a start from a replaced stream is newer than the publication that its relay has last ended.
+// The next relay may have yet to see that takeover, and would start the older publication again.
+func (v *view) completesTakeoverLocked(source *announceStream, started publicationKey) bool {
+	lost, wasLost := v.lostEnds.getValue(publicationKey{name: started.name})
+	return wasLost && lost.reporter == source.session && started.id > lost.maxPublicationID && !v.client.tombstones.hasKey(started)
 }
 
 // applyReplacedEndLocked applies an end from a replaced stream. Unless the publisher has left,

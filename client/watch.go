@@ -237,7 +237,7 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 		case source.isReplaced():
 			if !message.Active {
 				v.applyReplacedEndLocked(source, name)
-			} else if isSame && current.source == source && current.publicationID != key.id {
+			} else if isSame && current.source == source && current.publicationID != key.id || !isShown && v.completesTakeoverLocked(source, key) {
 				v.showEntryLocked(name, next)
 			}
 		case !message.Active || v.client.tombstones.hasKey(key):
