@@ -152,6 +152,7 @@ func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	minOverlapEnd := c.minOverlapEnd
 	go func() {
 		c.waitForHandover(session)
+		c.waitForEntriesToMove(session)
 		wait.Sleep(session.Context(), time.Until(minOverlapEnd))
 		// The relay may be the only one that has the last frames of a track.
 		waitUntil(session.Context(), func() bool { return !session.HasTransfers() })

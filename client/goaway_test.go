@@ -247,3 +247,19 @@ func TestWatchThatMovesInTheGapOfATakeoverStartsOnlyTheWinner(t *testing.T) {
 		assert.Equal(t, []Event{{"live", true, secondID}}, events.takeItems())
 	})
 }
+
+func TestWatchKeepsADrainingRelayForANameThatReachesTheNextOneLate(t *testing.T) {
+	runWithProtocol(t, transport.ProtocolClient, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		previous := *relay
+		relay.send(relay.acceptLeasedStream(time.Time{}), encodeRunActive(firstID, unrankedRun))
+		relay.start()
+		previous.sendGoaway()
+		stream := relay.acceptLeasedStream(time.Time{})
+		advanceTime(20 * time.Second)
+		relay.send(stream, encodeRunActive(firstID, unrankedRun))
+		advanceTime(sessionOverlap)
+		assert.Error(t, previous.session.Context().Err())
+		assert.Equal(t, []Event{{"live", true, firstID}}, events.takeItems())
+	})
+}

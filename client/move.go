@@ -60,12 +60,17 @@ func (r *moveReporter) recordFailure(address *relayAddress, err error) {
 	}
 }
 
-// finishMove releases the relay of retiring once no view has an entry from it. The next relay has read the client's own names.
+// finishMove releases the relay of retiring. The next one has read the client's own names.
 func (c *Client) finishMove(retiring *moqclient.Session) {
-	for retiring.Context().Err() == nil && c.hasEntries(retiring) {
+	c.waitForEntriesToMove(retiring)
+	retiring.FinishMove()
+}
+
+// waitForEntriesToMove lets a draining relay renew the names that reach the next one late. Its exit bounds the wait.
+func (c *Client) waitForEntriesToMove(retiring *moqclient.Session) {
+	for retiring.IsDraining() && retiring.Context().Err() == nil && c.hasEntries(retiring) {
 		time.Sleep(takeoverPollInterval)
 	}
-	retiring.FinishMove()
 }
 
 func (c *Client) hasEntries(session *moqclient.Session) bool {

@@ -48,16 +48,19 @@ func (s *Session) GetGoawayURL() string {
 	return s.goawayURL
 }
 
+// IsDraining reports whether the relay has sent a GOAWAY that the session can answer with ReportMove.
+func (s *Session) IsDraining() bool { return s.hasGoaway() && s.goawayStream != nil }
+
 // ReportMove asks a draining relay to keep the session until FinishMove, since another relay has answered.
 func (s *Session) ReportMove() {
-	if s.hasGoaway() && s.goawayStream != nil {
+	if s.IsDraining() {
 		s.reportOnce.Do(func() { _, _ = s.goawayStream.Write([]byte{v1.MoveReport}) }) // It fails only if the move or the session has ended.
 	}
 }
 
 // FinishMove tells a draining relay that the client needs it no longer, or has found no other.
 func (s *Session) FinishMove() {
-	if s.hasGoaway() && s.goawayStream != nil {
+	if s.IsDraining() {
 		transport.ResetStream(s.goawayStream, transport.CodeCancelled)
 	}
 }

@@ -5,3 +5,5 @@
 - **Cause:** GOAWAYs had a fixed rate, and the relay could not know that a client was still trying to move.
 - **Fix:** [Clients report their moves](../departing-herds.md#clients-report-their-moves). The drain waits for them, and limits how many are in progress. Publishers go first.
 - **Tests:** `TestDrainServesClientsWhoseNextRelayIsBusy`, `TestDrainAsksFurtherClientsOnlyAsMovesFinish`
+
+A `Watch` also closed the draining relay's session 3 s after its last progress, so a name that reached the next relay later than that ended. It now keeps that session for as long as it has a name from it (`TestWatchKeepsADrainingRelayForANameThatReachesTheNextOneLate`).
