@@ -133,9 +133,12 @@ func (m *hubMemory) getCacheLimit() int {
 	return max(limit-m.others.cachedBytes, limit/m.hubCount)
 }
 
-// getHeldLimit has room for the buffer of one frame of any valid size. Only the hub that holds the most closes sessions for the sum.
+// getTotalHeldLimit has room for the buffer of one frame of any valid size.
+func (m mediaLimits) getTotalHeldLimit() int { return max(m.maxBytes/4, media.MaxObjectBytes*3/2) }
+
+// getHeldLimit returns the hub's part of that. Only the hub that holds the most closes sessions for the sum.
 func (m *hubMemory) getHeldLimit() int {
-	limit := max(m.maxBytes/4, media.MaxObjectBytes*3/2)
+	limit := m.getTotalHeldLimit()
 	if m.bufferBytes >= m.others.maxBufferBytes {
 		return max(limit-m.others.bufferBytes, m.others.maxBufferBytes-1)
 	}

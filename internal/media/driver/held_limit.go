@@ -33,12 +33,16 @@ func (h holder) getUrgency() int {
 // enforceHeldLimit sheds from the tenants that hold the most.
 func (l *Loop) enforceHeldLimit() {
 	m := &l.memory
-	if m.heavySessions == nil || l.GetHeldBytes() <= m.MaxBytes || m.getSheddableBytes() < m.MaxBytes/2 { // Admitted subscriptions hold the rest.
+	if m.heavySessions == nil || l.GetHeldBytes() <= m.MaxBytes {
 		return
 	}
-	holders := l.listHolders()
+	shedsEvicted := m.hasExcessEvictions()
+	if m.getSheddableBytes(shedsEvicted) < m.MaxBytes/2 { // Admitted subscriptions hold the rest.
+		return
+	}
+	holders := l.listHolders(shedsEvicted)
 	slices.SortFunc(holders, func(a, b holder) int { return a.getUrgency() - b.getUrgency() })
-	excessBytes := min(l.GetHeldBytes()-m.MaxBytes, m.getSheddableBytes()-m.MaxBytes/2)
+	excessBytes := min(l.GetHeldBytes()-m.MaxBytes, m.getSheddableBytes(shedsEvicted)-m.MaxBytes/2)
 	for _, h := range fairshare.RankByTenant(holders, func(h holder) (tenantKey, int64) { return h.tenant, int64(h.heldBytes) }) {
 		if excessBytes > 0 {
 			excessBytes -= h.Item.shed()
@@ -46,8 +50,10 @@ func (l *Loop) enforceHeldLimit() {
 	}
 }
 
-func (m *memoryState) getSheddableBytes() int {
-	byteCount := m.evictedBytes
+func (m *memoryState) getSheddableBytes(includesEvicted bool) (byteCount int) {
+	if includesEvicted {
+		byteCount = m.evictedBytes
+	}
 	for s := range m.heavySessions {
 		byteCount += s.heldBytes
 	}
@@ -61,14 +67,14 @@ func (m *memoryState) getSheddableBytes() int {
 	return byteCount
 }
 
-func (l *Loop) listHolders() (holders []holder) {
+func (l *Loop) listHolders(includesEvicted bool) (holders []holder) {
 	m, clientBytes := &l.memory, map[*Session]int{}
 	for s := range m.heavySessions {
 		clientBytes[s] = 0
 	}
 	for _, f := range slices.Clone(l.scheduler.reviewedFlows) {
 		switch evictedBytes := f.getEvictedBytes(); {
-		case evictedBytes == 0:
+		case evictedBytes == 0 || !includesEvicted:
 		case f.session.isClosed:
 			f.Close(transport.CodeCancelled)
 		case f.session.config.IsClient:

@@ -31,6 +31,10 @@ func TestEvictedPayloadCountsOnceAndShedsTheFlowsOfTheLargestTenant(t *testing.T
 		queuePayload(broadcast, payload)
 		loop.HandleEviction(payload)
 	}
+	loop.memory.MaxEvictedBytes = 4 * payloadBytes
+	loop.enforceHeldLimit()
+	require.Empty(t, shed, "other held bytes have lowered MaxBytes")
+	loop.memory.MaxEvictedBytes = 3 * payloadBytes
 	loop.enforceHeldLimit()
 	require.Equal(t, []string{"b/3"}, shed)
 	for loop.scheduler.hasOutput() {

@@ -24,8 +24,10 @@ type memoryState struct {
 
 // HeldLimit is the argument of Loop.LimitHeldBytes.
 type HeldLimit struct {
-	MaxBytes  int
-	Evictions *SharedEvictions // The same for all loops whose caches share payloads.
+	MaxBytes int
+	// MaxEvictedBytes is what the payloads of HandleEviction may take in all loops together before any is shed.
+	MaxEvictedBytes int
+	Evictions       *SharedEvictions // The same for all loops whose caches share payloads.
 	// GetTenant returns the owner of a broadcast. The transfers between relays belong to no credential, so they are grouped by that.
 	GetTenant func(broadcast string) string
 	// OnClose is called after a session was closed for the limit, and OnShedInput after an InputTransfer was shed.

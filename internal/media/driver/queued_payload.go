@@ -20,9 +20,9 @@ type queuedPayloads struct {
 
 // SharedEvictions finds the evicted payloads that several loops of a process count. It is safe for concurrent use.
 type SharedEvictions struct {
-	mutex          sync.Mutex
-	loopCounts     map[*byte]int // By first byte.
-	duplicateBytes int
+	mutex                         sync.Mutex
+	loopCounts                    map[*byte]int // By first byte.
+	distinctBytes, duplicateBytes int
 }
 
 // GetDuplicateBytes returns by how much the sum of all Loop.GetHeldBytes exceeds the memory.
@@ -45,9 +45,22 @@ func (m *memoryState) addEvicted(p *queuedPayload, sign int) {
 	switch e.loopCounts[p.firstByte] += sign; {
 	case previousCount+sign == 0:
 		delete(e.loopCounts, p.firstByte)
-	case previousCount > 0:
+		e.distinctBytes -= p.byteCount
+	case previousCount == 0:
+		e.distinctBytes += p.byteCount
+	default:
 		e.duplicateBytes += sign * p.byteCount
 	}
+}
+
+// hasExcessEvictions reports whether evicted payloads can be shed. Until then they only displace the cache, since their subscribers need not be slow.
+func (m *memoryState) hasExcessEvictions() bool {
+	if m.evictedBytes == 0 {
+		return false
+	}
+	m.Evictions.mutex.Lock()
+	defer m.Evictions.mutex.Unlock()
+	return m.Evictions.distinctBytes > m.MaxEvictedBytes
 }
 
 type queuedPayload struct {
