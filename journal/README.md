@@ -46,6 +46,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Batching a relay's wake-ups](wake-up-batching.md)
 - [Protecting ends without holding starts](ends-before-starts.md)
+- [Ends on a saturated host](ends-on-a-saturated-host.md)
 - [The cost of live sets and stamps](live-set-cost.md)
 - [Reviews of origins](origin-reviews.md)
 - [The cost of a cold table](cold-table-cost.md)

@@ -65,7 +65,7 @@ With 1,024, `production` had 1.6 times the floor for its ends, alone and beside 
 
 ## Stale names beyond the overload cases
 
-This is open. Long names on 170 relays were run with a log line per tick, expiring cohort and drained queue. Two names had fallen silent 0.5 and 0.65 s before the cut, and were stale inside the region that was cut off.
+[A later trace](ends-on-a-saturated-host.md) found the causes. Long names on 170 relays were run with a log line per tick, expiring cohort and drained queue. Two names had fallen silent 0.5 and 0.65 s before the cut, and were stale inside the region that was cut off.
 
 - **The lead rarely applies.** Nearly every relay had 750 ms, yet the median lease expired at an age of about 4.6 s. More than half of the lost names expired while their origin still had a path, probably because distances are bulk work.
   For many others, a late stamp had arrived up to a second after the cut, and restarted the 3.5 s of `OriginTimeout`.
@@ -87,4 +87,4 @@ This is open. Long names on 170 relays were run with a log line per tick, expiri
 
 Other work shared the machine, and the runs on its four busiest cores are left out. None of these was clearly better, so only the last was kept.
 With it, two upgrades of 150 relays had 1 and 3 stale names. The only such run of version 0.4 was invalid.
-`TestLateStampLeavesTheLeadOfALostOrigin` is an expected failure for the late stamp. A fix must not shorten the time that a cut of 2 s leaves for the recovery.
+A fix for the late stamp must not shorten the time that a cut of 2 s leaves for the recovery.
