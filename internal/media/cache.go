@@ -1,6 +1,7 @@
 package media
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
@@ -96,6 +97,20 @@ func (c *cache) findEntry(position Position) *entry {
 		}
 	}
 	return nil
+}
+
+// iterateEntries yields the entries that overlap ranges. The caller may remove the one that it has been given.
+func (c *cache) iterateEntries(ranges ...Range) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, rest := range c.stored.Intersect(ranges) {
+			for !rest.IsEmpty() {
+				e := c.findEntry(rest.Start)
+				if rest.Start = e.Range.End; !yield(e) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // insertRecord adds a record that overlaps no stored one.

@@ -2,7 +2,6 @@ package media
 
 import (
 	"hash/crc32"
-	"iter"
 	"slices"
 )
 
@@ -42,7 +41,7 @@ func (n *Node) ComputeResumeDigest(track Track, log LogID, resumeGroup uint64) u
 	if r == nil {
 		return 0
 	}
-	for record := range r.iterateGroup(resumeGroup - 1) {
+	for record := range r.iterateEntries(makeGroupRange(resumeGroup - 1)) {
 		if record.isFirstObject() {
 			return record.Object.ComputeDigest()
 		} else if !r.header.IsFromMoQT() {
@@ -54,20 +53,6 @@ func (n *Node) ComputeResumeDigest(track Track, log LogID, resumeGroup uint64) u
 
 // isFirstObject takes a record of an unverified log. Other subgroups of MoQT can overtake that object.
 func (r *Record) isFirstObject() bool { return r.Object != nil && r.getObjectID() == 0 }
-
-// iterateGroup yields the cached records that overlap a group.
-func (r *replica) iterateGroup(number uint64) iter.Seq[*Record] {
-	return func(yield func(*Record) bool) {
-		for _, rest := range r.stored.Intersect(RangeSet{{Position{Group: number}, Position{Group: number + 1}}}) {
-			for !rest.IsEmpty() {
-				record := &r.findEntry(rest.Start).Record
-				if rest.Start = record.Range.End; !yield(record) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // IsContradictedBy reports whether record is another object than the one that ResumeDigest describes, and so belongs to a new run.
 func (q Query) IsContradictedBy(record *Record) bool {

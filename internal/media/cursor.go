@@ -123,6 +123,9 @@ func (c *cursor) applyPreferences() {
 	if c.preferences = c.viewer.config.Preferences; c.isSequential && c.viewer.config.KeepsOrderedLogs {
 		c.preferences.MaxLatency = 0
 	}
+	if c.progress != nil && c.header.getCacheDuration() > 0 {
+		c.preferences.MaxLatency = min(c.preferences.MaxLatency, c.header.getCacheDuration())
+	}
 }
 
 // setLimit moves the end of the positions that are due.

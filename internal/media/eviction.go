@@ -43,6 +43,23 @@ func (r *replica) evictExpiredGroups() {
 	}
 }
 
+// evictExpiredObjects applies getCacheDuration to ranges that a reader requests, so that it fetches them again.
+// The newest group stays until its end is final, because a reader that lacks its start would get none of its further objects.
+func (r *replica) evictExpiredObjects(requested RangeSet) {
+	duration, end := r.header.getCacheDuration(), r.head.GetGroupStart()
+	if duration == 0 || r.pinnedBytes > 0 {
+		return
+	}
+	if last := r.findEntry(r.head); last != nil && !last.IsAssumed || r.hasEnded() {
+		end = r.head
+	}
+	for e := range r.iterateEntries(requested.Intersect(RangeSet{{End: end}})...) {
+		if e.Object != nil && r.node.now-e.arrivalTime > duration {
+			r.evictEntry(e.Range.Start)
+		}
+	}
+}
+
 // getMaxBytes returns the limit of the log. The records after a very large object must not evict it at once.
 func (r *replica) getMaxBytes() int { return max(r.node.config.MaxLogBytes, 2*r.maxEntryBytes) }
 

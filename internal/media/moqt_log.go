@@ -1,6 +1,10 @@
 package media
 
-import "github.com/relaymesh/relaymesh/internal/wire/moqt"
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/wire/moqt"
+)
 
 // An index of a MoQT log is the order of arrival at its origin. The extensions of each object begin with flags and its ID. See docs/moqt.md.
 
@@ -9,6 +13,14 @@ const FlagFollowsUnknown = 8
 
 // IsFromMoQT reports whether the log has the metadata of a MoQT publisher.
 func (h *LogHeader) IsFromMoQT() bool { return h.IsUnverified && len(h.Properties.Extensions) > 0 }
+
+// getCacheDuration returns for how long an object may be served after its arrival, or 0 without a limit.
+func (h *LogHeader) getCacheDuration() time.Duration {
+	if !h.IsFromMoQT() {
+		return 0
+	}
+	return h.Properties.MaxAge
+}
 
 // FollowsUnknownObjects takes an object of a MoQT log. Nothing precedes the ID 0.
 func (o *Object) FollowsUnknownObjects() bool {

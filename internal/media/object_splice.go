@@ -45,11 +45,11 @@ func (c *cursor) joinSplice(p, previous *progress) {
 }
 
 // iterateCachedGroup yields the records of a group of the log of p.
-func (v *Viewer) iterateCachedGroup(p *progress, number uint64) iter.Seq[*Record] {
+func (v *Viewer) iterateCachedGroup(p *progress, number uint64) iter.Seq[*entry] {
 	if r := v.track.findReplica(p.header.ID); r != nil {
-		return r.iterateGroup(number)
+		return r.iterateEntries(makeGroupRange(number))
 	}
-	return slices.Values([]*Record(nil))
+	return slices.Values([]*entry(nil))
 }
 
 // findSplicedGroup returns nil unless another log than current has had the group. It reads the IDs
@@ -58,7 +58,7 @@ func (v *Viewer) findSplicedGroup(current *progress, number uint64) *splicedGrou
 	if g := current.splice.groups[number]; g != nil {
 		return g
 	}
-	group := Range{Position{Group: number}, Position{Group: number + 1}}
+	group := makeGroupRange(number)
 	index := slices.IndexFunc(v.history, func(p *progress) bool { return p != current && p.splice == current.splice && p.passed.Overlaps(group) })
 	if index < 0 {
 		return nil

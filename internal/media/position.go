@@ -64,6 +64,10 @@ type Range struct {
 	Start, End Position
 }
 
+func makeGroupRange(number uint64) Range {
+	return Range{Position{Group: number}, Position{Group: number + 1}}
+}
+
 // IsEmpty reports whether r has no position.
 func (r Range) IsEmpty() bool { return !r.Start.IsBefore(r.End) }
 

@@ -81,6 +81,7 @@ func (d *reader) addRanges(ranges ...Range) {
 		d.requestTime, d.progressTime = d.replica.node.now, d.replica.node.now
 	}
 	d.pending.Add(ranges...)
+	d.replica.evictExpiredObjects(ranges)
 	d.replica.track.requestReview()
 	d.wakeOwner()
 }

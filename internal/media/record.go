@@ -64,7 +64,7 @@ type Record struct {
 	Object *Object // For RecordObject.
 	Code   uint64  // For EndFailed: the application's error code. An assumed EndLeft has one if it can be an outage.
 	Kind   RecordKind
-	Reason EndReason // For RecordEnd. A RecordEmpty has EndFailed if its source has abandoned the group.
+	Reason EndReason // For RecordEnd. A RecordEmpty has EndFailed if its source has abandoned the group, and EndCompleted after MoQT's End of Track.
 	// IsAssumed marks a RecordEmpty or RecordEnd that an adapter has inferred. It makes a result ResultUnverified.
 	// An object overrides an assumed RecordEmpty, and reopens that record's part of its group.
 	// An assumed RecordEnd is forgotten when the log gets a newer publication, or is verified and described as open.
@@ -105,6 +105,7 @@ type LogHeader struct {
 	Properties TrackProperties
 	// Previous is the publisher's previous log of the track, or 0. PreviousHead is its last head if it ended with EndStopped.
 	// Otherwise it follows all groups, because a viewer also needs that end. Source.StartLog sets both.
+	// In a partial log of MoQT, PreviousHead instead follows the group and ID of the largest object that the publisher has stated.
 	Previous     LogID
 	PreviousHead Position
 	// HasConsecutiveGroups means that each group from FirstGroup to the newest has an object at index 0.

@@ -142,10 +142,12 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 		previous.End(EndStopped, 0)
 	}
 	previous := s.endedLogs[trackName]
-	if previous.isStopped {
-		config.Header.Previous, config.Header.PreviousHead = previous.id, previous.head
-	} else if previous.id != 0 {
-		config.Header.Previous, config.Header.PreviousHead = previous.id, Position{Group: MaxNumber + 1}
+	switch config.Header.Previous = previous.id; {
+	case config.Header.PreviousHead != Position{}:
+	case previous.isStopped:
+		config.Header.PreviousHead = previous.head
+	case previous.id != 0:
+		config.Header.PreviousHead = Position{Group: MaxNumber + 1}
 	}
 	delete(s.endedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
@@ -190,6 +192,7 @@ func (s *Source) Close() {
 	s.isClosed, s.demands = true, nil
 	for _, w := range s.writers {
 		w.End(EndLeft, 0)
+		w.replica.track.requestReview() // See Writer.CanRefetch.
 	}
 	s.scheduleExpiry()
 	s.node.HandleRouteChange(s.config.Broadcast)

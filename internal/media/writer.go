@@ -15,7 +15,7 @@ type WriterConfig struct {
 	Header LogHeader
 	// OnChange is called when HasDemand, GetPreferences, GetResult or IsResultFinal has a new result, or GetUnsentBytes a lower one.
 	OnChange func()
-	// CanRefetch keeps readers of a live log waiting for evicted positions, and those before Header.FirstGroup. OnChange is called
+	// CanRefetch keeps readers of a live or completed log waiting for evicted positions, and those before Header.FirstGroup. OnChange is called
 	// while ListMissingRanges has any. The caller then writes them again, or calls ReportMissing.
 	CanRefetch bool
 	// IsEnding, if it is set, reports that the last objects may be in flight to the caller. A query for the head then waits for End.
@@ -75,7 +75,7 @@ func (w *Writer) FinishGroup() {
 
 // WriteRecord adds a RecordObject or a RecordEmpty at any position. It ignores positions that are stored.
 func (w *Writer) WriteRecord(record Record) error {
-	if w.replica.hasEnded() {
+	if w.replica.hasEnded() && (!w.CanRefetch() || w.replica.end.Range.Start.IsBefore(record.Range.End)) {
 		return ErrLogEnded
 	}
 	if record.Kind == RecordEnd {
@@ -151,6 +151,11 @@ func (w *Writer) handleRelease() {
 	if w.isWithheld() {
 		callIfSet(w.onChange)
 	}
+}
+
+// CanRefetch reports whether WriterConfig.CanRefetch applies. That ends with the source, or with any other end than a completion.
+func (w *Writer) CanRefetch() bool {
+	return w.canRefetch && (!w.replica.hasEnded() || w.replica.end.Reason == EndCompleted && !w.source.isClosed)
 }
 
 // ListEvictedRanges returns the positions that have no record here, and will get none unless they are written again.
@@ -242,7 +247,7 @@ func (w *Writer) handleAcknowledgement(origin *Session, message Acknowledgement)
 
 func (w *Writer) reviewState() {
 	r := w.replica
-	if !w.canRefetch || r.hasEnded() {
+	if !w.CanRefetch() {
 		w.hasLostObject = w.hasLostObject || w.hasLostOrderedRecord()
 		r.reportLoss(r.evicted)
 	} else if len(w.ListMissingRanges()) > 0 {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -233,5 +234,37 @@ func TestProbeReportsTheRateAndTheRoundTrip(t *testing.T) {
 		assert.Positive(t, min(report.BitsPerSecond, report.RoundTripMilliseconds))
 		openScriptedStream(t, session, []byte{v1.StreamProbe})
 		assert.Equal(t, describeReset(transport.ConvertStreamCode(session.GetProtocol(), transport.CodeCancelled)), stream.readError(), "a further stream replaces it")
+	})
+}
+
+func TestSecondSetupClosesALiteSession(t *testing.T) {
+	runVirtualCases(t, map[string]bool{"viewer": false, "publisher": true}, func(t *testing.T, isPublisher bool) {
+		r := startRelay(t, "a")
+		c := r.connectLite06(5)
+		if isPublisher {
+			c.servePublication("live/a", &numberedTrack{})
+			r.observeAll().waitForEvents("live/a", active)
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, c.sendStream([]byte{0x3f})) // An unknown type is no violation.
+		time.Sleep(time.Second)
+		require.NoError(t, c.Context().Err())
+		require.NoError(t, c.sendStream(v1.Lite06.AppendSetup([]byte{v1.StreamSetup}, v1.Setup{})))
+		waitUntil(t, "the session is closed", func() bool { return c.Context().Err() != nil })
+	})
+}
+
+func TestUpdateToAnEarlierStartIsAnsweredWithADrop(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		viewer, options := startRemoteTrack(t), v1.Options{StartGroup: 100 + 1, MaxLatencyMilliseconds: 1000}
+		stream := viewer.sendSubscribe("live/a", options, func(_ v1.Group, frames io.Reader) { _, _ = io.Copy(io.Discard, frames) })
+		expected := v1.Lite06.AppendSubscribeDrop(v1.Lite06.AppendSubscribeOK(nil, options), v1.SubscribeDrop{FirstGroup: 97, LastGroup: 99})
+		time.Sleep(time.Second)
+		options.StartGroup = 97 + 1
+		stream.writeBytes(v1.Lite06.AppendSubscribeUpdate(nil, options))
+		actual := make([]byte, len(expected))
+		_, err := io.ReadFull(stream, actual)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
 	})
 }

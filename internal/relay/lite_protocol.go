@@ -2,6 +2,7 @@ package relay
 
 import (
 	"io"
+	"sync"
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
@@ -17,6 +18,9 @@ type liteProtocol struct {
 	// hasSetup is closed once hopID is known. It is nil in a version without SETUP.
 	hasSetup chan struct{}
 	hopID    uint64
+	// inputMutex guards acceptsGroups, which ends refuseReceiveStreams.
+	inputMutex    sync.Mutex
+	acceptsGroups bool
 
 	// The fields below are guarded by Relay.mutex.
 	announcements *announceReader // Of the first announce stream.
@@ -43,6 +47,9 @@ func (p *liteProtocol) startSession() bool {
 		return true
 	}
 	_, isOpen := p.exchangeSetup()
+	if isOpen && p.conn != nil {
+		p.refuseReceiveStreams()
+	}
 	return isOpen
 }
 
@@ -76,6 +83,9 @@ func (p *liteProtocol) openPublisherLocked() (confirmer publisher.Client, hasEch
 	case p.hasSetup == nil:
 		p.startGroupInput()
 	default:
+		p.inputMutex.Lock()
+		p.acceptsGroups = true
+		p.inputMutex.Unlock()
 		go func() {
 			<-p.hasSetup // SETUP has a unidirectional stream too.
 			if p.startGroupInput(); p.conn != nil {

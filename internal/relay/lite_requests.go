@@ -101,6 +101,8 @@ func (*liteWatchCodec) handleInput(data []byte) (consumedBytes int, err error) {
 func (c *client) readReceiveStream(stream transport.ReceiveStream, streamType uint64) (readBody func()) {
 	if streamType == v1.StreamGroup {
 		_, readBody = c.readGroupHeader(stream)
+	} else if streamType == v1.StreamSetup && c.version > v1.Lite04 {
+		c.closeSession(v1.ErrSecondSetup)
 	}
 	return readBody
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -78,4 +79,22 @@ func (p *liteProtocol) exchangeSetup() (setup liteSetup, isOpen bool) {
 		p.closeWithError(err)
 	}
 	return setup, err == nil
+}
+
+// refuseReceiveStreams looks for a second SETUP until the client publishes. It keeps no goroutine while no stream arrives.
+func (p *liteProtocol) refuseReceiveStreams() {
+	p.inputMutex.Lock()
+	defer p.inputMutex.Unlock()
+	var streams [1]transport.ReceiveStream
+	if p.acceptsGroups || p.conn.TakeReceiveStreams(streams[:], func() { go p.refuseReceiveStreams() }) == 0 {
+		return
+	}
+	go func() {
+		_ = streams[0].SetReadDeadline(time.Now().Add(p.relay.stallTimeout))
+		if streamType, _ := v1.ReadVarint(streams[0]); streamType == v1.StreamSetup {
+			p.closeSession(v1.ErrSecondSetup)
+		}
+		streams[0].CancelRead(transport.CodeCancelled)
+		p.refuseReceiveStreams()
+	}()
 }

@@ -197,3 +197,43 @@ func TestMoQTSubscriptionContinuesInAFurtherLogUnlessThatDiffers(t *testing.T) {
 		assert.Contains(t, m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError).Reason, "same group IDs")
 	})
 }
+
+func TestFirstMoQTViewerLearnsTheLargestObjectWithoutAFill(t *testing.T) {
+	runOnMoQTTrack(t, makeAnswerWithLargest(5, 2), func(t *testing.T, m *moqtTrack) {
+		largest := moqt.Location{Group: 5, Object: 2}
+		assert.Equal(t, &largest, m.downstream.expectMessage(moqt.TypeSubscribeOK).Parameters.Largest)
+		fetch := m.viewer.openRequest(makeMoQTFetch("live/x", 5, 5))
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 5, ID: 1}, 1) // It lags.
+		assert.Equal(t, largest, fetch.expectMessage(moqt.TypeFetchOK).End)
+		m.viewer.waitForFetched("unknown up to group 5", "5/1 #1 5.1", "unknown up to group 5")
+	})
+}
+
+func TestFetchOfAnOpenMoQTGroupMarksTheIDsOfALaggingSubgroup(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{}, func(_ *testing.T, m *moqtTrack) {
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 0, 2, 4)
+		m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #2 0.2", "0/0 #4 0.4", "0/1 #1 0.1")
+		m.viewer.openRequest(makeMoQTFetch("live/x", 0, 0))
+		m.viewer.waitForFetched("0/0 #0 0.0", "0/1 #1 0.1", "0/0 #2 0.2", "unknown up to group 0", "0/0 #4 0.4")
+	})
+}
+
+func TestFetchFromACompletedMoQTTrackReachesThePublisher(t *testing.T) {
+	runOnMoQTTrack(t, makeAnswerWithLargest(5, 0), func(t *testing.T, m *moqtTrack) {
+		m.sendFill(t, makeMoQTObject(5, 0))
+		m.viewer.openRequest(makeMoQTFetch("live/x", 4, 4))
+		running := m.publisher.acceptRequest(moqt.TypeFetch)
+		m.finishTrack(1)
+		time.Sleep(time.Second)
+		require.NoError(t, m.publisher.SendFetched(running.Message.RequestID, makeMoQTObject(4, 0)))
+		m.viewer.waitForFetched("4/0 #0 4.0")
+		m.viewer.openRequest(makeMoQTFetch("live/x", 2, 3))
+		require.NoError(t, m.publisher.SendFetched(m.publisher.acceptRequest(moqt.TypeFetch).Message.RequestID, makeMoQTObject(2, 0)))
+		m.viewer.waitForFetched("2/0 #0 2.0")
+		startTime := time.Now()
+		m.viewer.openRequest(makeMoQTFetch("live/x", 1, 1)) // The publisher does not answer.
+		m.viewer.waitForFetched("unknown up to group 1")
+		assert.Less(t, time.Since(startTime), settleDelay)
+	})
+}

@@ -69,6 +69,8 @@ func describeDelivery(d moqtclient.Delivery) string {
 		return fmt.Sprintf("unknown up to group %d", d.Group)
 	case d.Status == moqt.StatusEndOfGroup:
 		return fmt.Sprintf("%s #%d end of group", stream, d.Object.Object)
+	case d.Status == moqt.StatusEndOfTrack:
+		return fmt.Sprintf("%s #%d end of track", stream, d.Object.Object)
 	case len(d.Properties) > 0:
 		return fmt.Sprintf("%s #%d %s, priority %d, properties %x", stream, d.Object.Object, d.Payload, d.Priority, []byte(d.Properties))
 	}

@@ -117,7 +117,7 @@ func TestMoQTJoinsAndFetchesReachThePublisher(t *testing.T) {
 			assert.Equal(t, moqt.Location{Group: 5, Object: 4}, join.expectMessage(moqt.TypeFetchOK).End)
 		}
 		assert.Equal(t, &moqt.Location{Group: 5, Object: 4}, subscription.expectMessage(moqt.TypeSubscribeOK).Parameters.Largest)
-		joiner.waitForFetched("5/0 #0 5.0", "5/0 #2 5.2", "5/0 #4 5.4")
+		joiner.waitForFetched("5/0 #0 5.0", "unknown up to group 5", "5/0 #2 5.2", "unknown up to group 5", "5/0 #4 5.4") // The group is open.
 		require.NoError(t, live.WriteObject(makeMoQTObject(5, 6)))
 		joiner.waitForObjects("5/0 #6 5.6")
 

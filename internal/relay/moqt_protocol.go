@@ -28,10 +28,10 @@ type moqtProtocol struct {
 	controlStream transport.SendStream
 	hopID         uint64
 	// isStarted is closed once controlStream has had the SETUP.
-	isStarted chan struct{}
-	// requestCount is that of the relay's requests, and requestEnd the ID that follows those of the client's.
-	requestCount, requestEnd atomic.Uint64
-	adapter                  *ietf.Session // It belongs to the media loop.
+	isStarted    chan struct{}
+	requestCount atomic.Uint64 // Of the relay's requests.
+	rules        ietf.SessionRules
+	adapter      *ietf.Session // It belongs to the media loop.
 
 	names moqtNames
 }
@@ -44,7 +44,7 @@ type moqtSetup struct {
 }
 
 func newMoQTProtocol(c *client, draft *moqt.Draft) *moqtProtocol {
-	p := &moqtProtocol{client: c, draft: draft, isStarted: make(chan struct{})}
+	p := &moqtProtocol{client: c, draft: draft, rules: ietf.SessionRules{Draft: draft}, isStarted: make(chan struct{})}
 	p.names.namePublisher = namePublisher{client: c, requestTime: time.Now(), reportRefusal: p.refuseNameLocked}
 	p.names.entries = map[string]*moqtName{}
 	return p
@@ -109,6 +109,13 @@ func (p *moqtProtocol) startSession() bool {
 		p.closeWithError(err)
 		return false
 	}
+	if !hasSetup && setup.HasPath {
+		p.failSession(moqt.CloseInvalidPath, errPathInSetup)
+		return false
+	} else if !hasSetup && setup.HasAuthority {
+		p.failSession(moqt.CloseInvalidAuthority, errors.New("SETUP has an authority, although the session has a URL"))
+		return false
+	}
 	p.hopID = setup.HopID
 	close(p.isStarted)
 	p.callOnLoop(func() {
@@ -136,15 +143,12 @@ func (p *moqtProtocol) serveRequest(stream transport.Stream) {
 		p.closeSession(err)
 	case err != nil:
 		transport.ResetStream(stream, getErrorCode(err))
-	case message.RequestID%2 != 0:
-		p.failSession(moqt.CloseInvalidRequestID, fmt.Errorf("request ID %d is odd, and those of a client are even", message.RequestID))
-	case message.Parameters.HasTokenAlias:
-		p.failSession(moqt.CloseTokenCacheOverflow, errors.New("a token has an alias, but MAX_AUTH_TOKEN_CACHE_SIZE is 0"))
 	default:
-		for end := p.requestEnd.Load(); end <= message.RequestID && !p.requestEnd.CompareAndSwap(end, message.RequestID+2); {
-			end = p.requestEnd.Load()
+		if violation := p.rules.CheckRequest(&message); violation != nil {
+			p.failSession(violation.Code, violation.Err)
+		} else {
+			p.dispatchRequest(stream, &message)
 		}
-		p.dispatchRequest(stream, &message)
 	}
 }
 
@@ -204,7 +208,7 @@ func (p *moqtProtocol) refuseUnsupported(stream transport.Stream, refusal moqt.M
 func (p *moqtProtocol) attachMediaLocked() {
 	p.headerReader, p.reservingSession = ietf.HeaderReader{}, newReservingSession(p.listenerSession)
 	config := ietf.Config{
-		Config: lite.Config{Root: p.grant.Root}, Draft: p.draft, Datagrams: p.conn, TakeRequestID: p.takeRequestID,
+		Config: lite.Config{Root: p.grant.Root}, Draft: p.draft, Rules: &p.rules, Datagrams: p.conn, TakeRequestID: p.takeRequestID,
 		AllowsName: p.allowsName, IsStarting: p.relay.isStarting, FindBroadcast: p.findBroadcast, LogProblem: p.logRefusal,
 	}
 	session := p.reservingSession.addEventMethods(p.conn)
@@ -237,7 +241,7 @@ func (r *Relay) isStarting(name string) bool {
 func (p *moqtProtocol) sendGoaway(func() string) io.Reader {
 	select {
 	case <-p.isStarted:
-		_, _ = p.controlStream.Write(p.draft.AppendMessage(nil, moqt.Message{Type: moqt.TypeGoaway, RequestID: p.requestEnd.Load()}))
+		_, _ = p.controlStream.Write(p.draft.AppendMessage(nil, moqt.Message{Type: moqt.TypeGoaway, RequestID: p.rules.GetRequestEnd()}))
 	case <-p.session.Context().Done():
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -44,15 +45,25 @@ func (c *randomMoQTClient) pickFilter() *moqt.Filter {
 	return &moqt.Filter{Kind: moqt.FilterKind(c.pickNumber(4)), GroupCount: 1 + c.pickNumber(3), Start: start, End: moqt.Location{Group: max(start.Group, c.pickID()), Object: c.pickID()}}
 }
 
-func (c *randomMoQTClient) pickParameters() (p moqt.Parameters) {
+// pickParameters returns only those that messageType allows.
+func (c *randomMoQTClient) pickParameters(messageType moqt.MessageType) (p moqt.Parameters) {
+	isAllowed := func(p moqt.Parameters) bool {
+		return c.draft.CheckParameterScope(&moqt.Message{Type: messageType, Parameters: p}) == nil
+	}
 	p.SetNumber(moqt.ParameterForward, min(c.pickNumber(5), 1))
 	p.SetNumber(moqt.ParameterGroupOrder, 1+c.pickNumber(2))
 	p.SetNumber(moqt.ParameterRendezvousTimeout, 50*c.pickNumber(3))
 	p.SetNumber(moqt.ParameterSubgroupTimeout, c.pickNumber(3))
-	if c.pickNumber(2) == 0 {
+	maps.DeleteFunc(p.Numbers, func(parameterType moqt.ParameterType, value uint64) bool {
+		return !isAllowed(moqt.Parameters{Numbers: map[moqt.ParameterType]uint64{parameterType: value}})
+	})
+	if c.pickNumber(2) == 0 && isAllowed(moqt.Parameters{Largest: &moqt.Location{}}) {
 		p.Largest = &moqt.Location{Group: c.pickID(), Object: c.pickID()}
 	}
-	if p.Filter = c.pickFilter(); c.draft.HasFill && c.pickNumber(2) == 0 {
+	if isAllowed(moqt.Parameters{Filter: &moqt.Filter{}}) {
+		p.Filter = c.pickFilter()
+	}
+	if c.pickNumber(2) == 0 && isAllowed(moqt.Parameters{Fill: &moqt.Parameters{}}) {
 		p.Fill = &moqt.Parameters{Filter: c.pickFilter()}
 	}
 	return p
@@ -114,7 +125,7 @@ func (c *randomMoQTClient) serveRequest(request *moqtclient.Request) {
 		_ = c.SendFetched(id, makeMoQTObject(group, 0), makeMoQTObject(group+c.pickNumber(2), 1))
 	}
 	if request.Message.Type == moqt.TypeSubscribe {
-		_ = request.SendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, TrackAlias: id, Parameters: c.pickParameters()})
+		_ = request.SendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, TrackAlias: id, Parameters: c.pickParameters(moqt.TypeSubscribeOK)})
 		c.sendTrack(request, id)
 	}
 }
@@ -124,7 +135,7 @@ func (c *randomMoQTClient) runRequest(trackAlias uint64) {
 		moqt.TypePublishNamespace, moqt.TypePublish, moqt.TypeSubscribe, moqt.TypeSubscribe, moqt.TypeFetch, moqt.TypeFetch, moqt.TypeTrackStatus, moqt.TypeSubscribeNamespace,
 	}
 	message := makeMoQTRequest(types[c.pickNumber(len(types))], [...]string{"a", "a/b", "c"}[c.pickNumber(3)], fmt.Sprint(c.pickNumber(2)))
-	message.Parameters, message.TrackAlias, message.IsJoining, message.JoinedRequestID = c.pickParameters(), trackAlias, c.pickNumber(2) == 0, trackAlias-2*c.pickNumber(4)
+	message.Parameters, message.TrackAlias, message.IsJoining, message.JoinedRequestID = c.pickParameters(message.Type), trackAlias, c.pickNumber(2) == 0, trackAlias-2*c.pickNumber(4)
 	request, err := c.SendRequest(message)
 	if err != nil {
 		return
@@ -134,7 +145,7 @@ func (c *randomMoQTClient) runRequest(trackAlias uint64) {
 	}
 	for range c.pickNumber(12) {
 		c.pause()
-		_ = request.SendMessage(moqt.Message{Type: moqt.TypeRequestUpdate, Parameters: c.pickParameters()})
+		_ = request.SendMessage(moqt.Message{Type: moqt.TypeRequestUpdate, RequestID: c.TakeRequestID(), Parameters: c.pickParameters(moqt.TypeRequestUpdate)})
 	}
 	c.endRequest(request)
 }

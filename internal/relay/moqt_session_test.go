@@ -131,7 +131,9 @@ func TestMoQTLimitsAreReleased(t *testing.T) {
 		p := r.connectMoQT(t, moqt.Draft22)
 		for messageType, name := range map[moqt.MessageType]string{moqt.TypePublishNamespace: "x", moqt.TypeSubscribe: "source"} {
 			message := makeMoQTRequest(messageType, name, "video")
-			message.Parameters.SetNumber(moqt.ParameterRendezvousTimeout, uint64(waitTimeout.Milliseconds()))
+			if messageType == moqt.TypeSubscribe {
+				message.Parameters.SetNumber(moqt.ParameterRendezvousTimeout, uint64(waitTimeout.Milliseconds()))
+			}
 			first := p.openRequest(message)
 			first.expectMessage(map[bool]moqt.MessageType{true: moqt.TypeSubscribeOK, false: moqt.TypeRequestOK}[messageType == moqt.TypeSubscribe])
 			if messageType == moqt.TypePublishNamespace {
@@ -185,11 +187,12 @@ func TestMoQTViolationClosesTheSession(t *testing.T) {
 		expectedCode uint64
 	}
 	runVirtualCases(t, map[string]violation{
-		"unknown type":       {"\x3f\x00\x00", moqt.CloseProtocolViolation},
-		"answer as request":  {"\x07\x00\x01\x00", moqt.CloseProtocolViolation},
-		"odd request ID":     {"\x06\x00\x03\x01\x00\x00", moqt.CloseInvalidRequestID},
-		"token with alias":   {"\x06\x00\x07\x00\x00\x01\x03\x02\x02\x00", moqt.CloseTokenCacheOverflow},
-		"answer in a stream": {"\x06\x00\x05\x00\x01\x01x\x00\x07\x00\x01\x00", moqt.CloseProtocolViolation},
+		"unknown type":        {"\x3f\x00\x00", moqt.CloseProtocolViolation},
+		"answer as request":   {"\x07\x00\x01\x00", moqt.CloseProtocolViolation},
+		"odd request ID":      {"\x06\x00\x03\x01\x00\x00", moqt.CloseInvalidRequestID},
+		"token with alias":    {"\x06\x00\x07\x00\x00\x01\x03\x02\x02\x00", moqt.CloseTokenCacheOverflow},
+		"misplaced parameter": {"\x06\x00\x07\x00\x01\x01x\x01\x20\x01", moqt.CloseProtocolViolation},
+		"answer in a stream":  {"\x06\x00\x05\x00\x01\x01x\x00\x07\x00\x01\x00", moqt.CloseProtocolViolation},
 	}, func(t *testing.T, testCase violation) {
 		p := startRelay(t, "a").connectMoQT(t, moqt.Draft22)
 		stream, err := p.OpenStream()

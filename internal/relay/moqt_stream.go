@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/relaymesh/relaymesh/internal/media/ietf"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -20,6 +21,7 @@ type moqtStream struct {
 	messageReader
 	protocol    *moqtProtocol
 	name        *moqtName // Nil unless the stream publishes it.
+	state       ietf.StreamState
 	updateCount int
 	isControl   bool
 }
@@ -44,12 +46,12 @@ func (s *moqtStream) sendMessageLocked(message moqt.Message, isLast bool) {
 func (s *moqtStream) handleBytesLocked(data []byte, _ bool) (consumedBytes int, err error) {
 	p := s.protocol
 	if s.isControl {
-		return p.parseMessages(data, moqt.TypeGoaway, func(*moqt.Message) error { return nil }) // The relay follows no redirection.
+		return p.parseMessages(&s.state, data, moqt.TypeGoaway, func(*moqt.Message) error { return nil }) // The relay follows no redirection.
 	} else if s.name == nil {
 		return len(data), nil
 	}
 	var answers []byte
-	consumedBytes, err = p.parseMessages(data, moqt.TypeRequestUpdate, func(*moqt.Message) error {
+	consumedBytes, err = p.parseMessages(&s.state, data, moqt.TypeRequestUpdate, func(*moqt.Message) error {
 		if answers, s.updateCount = p.draft.AppendMessage(answers, moqt.Message{Type: moqt.TypeRequestOK}), s.updateCount+1; s.updateCount > maxMoQTUpdates {
 			return errTooManyUpdates
 		}
@@ -78,15 +80,21 @@ func (s *moqtStream) handleEndLocked(err error) {
 }
 
 // parseMessages passes the whole messages of data that have expectedType to handle, and ignores GOAWAY. Any other closes the session.
-func (p *moqtProtocol) parseMessages(data []byte, expectedType moqt.MessageType, handle func(*moqt.Message) error) (consumedBytes int, err error) {
+func (p *moqtProtocol) parseMessages(
+	state *ietf.StreamState, data []byte, expectedType moqt.MessageType, handle func(*moqt.Message) error,
+) (consumedBytes int, err error) {
 	for err == nil && consumedBytes < len(data) {
 		message, byteCount, parseErr := p.draft.ParseMessage(data[consumedBytes:])
+		violation := p.rules.CheckMessage(state, &message) // After an error, message is the zero value.
 		switch consumedBytes += byteCount; {
 		case errors.Is(parseErr, moqt.ErrIncomplete):
 			return consumedBytes, nil
 		case parseErr != nil:
 			err = parseErr
 			p.closeSession(err)
+		case violation != nil:
+			err = violation.Err
+			p.failSession(violation.Code, err)
 		case message.Type == expectedType:
 			err = handle(&message)
 		case message.Type != moqt.TypeGoaway:

@@ -15,6 +15,7 @@ var errPrefixUpdate = errors.New("the prefix of a SUBSCRIBE_NAMESPACE cannot be 
 // moqtWatch is the watchCodec of a SUBSCRIBE_NAMESPACE.
 type moqtWatch struct {
 	protocol *moqtProtocol
+	state    ietf.StreamState
 	// The request and its updates each get a REQUEST_OK.
 	requestCount, answerCount int
 }
@@ -42,7 +43,7 @@ func (w *moqtWatch) finishOutput(output []byte, _ bool) []byte {
 }
 
 func (w *moqtWatch) handleInput(data []byte) (consumedBytes int, err error) {
-	return w.protocol.parseMessages(data, moqt.TypeRequestUpdate, func(update *moqt.Message) (err error) {
+	return w.protocol.parseMessages(&w.state, data, moqt.TypeRequestUpdate, func(update *moqt.Message) (err error) {
 		if w.requestCount++; w.requestCount > maxMoQTUpdates {
 			err = errTooManyUpdates
 		} else if update.Parameters.Prefix != nil {

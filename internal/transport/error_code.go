@@ -20,6 +20,7 @@ const (
 	CodeDuplicate         ErrorCode = 12
 	CodeNotFound          ErrorCode = 13
 	CodeProtocolViolation ErrorCode = 15
+	CodeUnsupported       ErrorCode = 17
 	CodeSourceDropped     ErrorCode = 24
 	CodeClosed            ErrorCode = 25
 	CodeReaderTooSlow     ErrorCode = 26

@@ -206,6 +206,8 @@ func (r GroupHeaderReader) HandleReadable(stream *Stream) {
 		headerBytes, err = r.Version.ParseGroup(data[typeBytes:], &header)
 	}
 	switch {
+	case streamType == v1.StreamSetup && r.Version > v1.Lite04:
+		stream.session.Abort(transport.CodeDecodingFailed, v1.ErrSecondSetup.Error())
 	case streamType != v1.StreamGroup:
 		stream.Reset(transport.CodeCancelled)
 	case err == nil:

@@ -22,9 +22,9 @@ type backfill struct {
 	inputTime          time.Duration
 }
 
-// reviewBackfill runs one backfill at a time.
+// reviewBackfill runs one backfill at a time. That continues after the completion of the track, for the groups before the log.
 func (u *upstream) reviewBackfill() {
-	if !u.canRefetch {
+	if u.backfill == nil && (u.writer == nil || !u.writer.CanRefetch() || u.broadcast.hasEnded) {
 		return
 	}
 	missing := u.writer.ListMissingRanges()
@@ -34,7 +34,7 @@ func (u *upstream) reviewBackfill() {
 		} else if u.isDue(b.inputTime + drainTimeout) {
 			b.abandonRest()
 		}
-		if u.backfill != nil {
+		if u.backfill != nil || u.broadcast.hasEnded {
 			return
 		}
 		missing = u.writer.ListMissingRanges()
@@ -47,7 +47,7 @@ func (u *upstream) reviewBackfill() {
 		// A FETCH has the order of the IDs. That must be the order in which the log has had the objects.
 		if first := (media.Position{Group: u.firstGroup}); r.Start.IsBefore(first) {
 			r = r.Intersect(media.Range{End: first})
-		} else if u.hasSubgroups || u.hasDatagram || u.isFirstGroupPartial && r.Start == first {
+		} else if u.isClosed || u.hasSubgroups || u.hasDatagram || u.isFirstGroupPartial && r.Start == first {
 			u.writer.ReportMissing(r)
 			continue
 		}
@@ -73,9 +73,9 @@ func (u *upstream) startBackfill(r media.Range) {
 
 func (b *backfill) readResponse(stream *driver.Stream) {
 	u := b.upstream
-	_ = u.session.readMessages(stream, func(message *moqt.Message) (isOpen bool) { // drainTimeout covers a stream that ends without a message.
+	_ = u.session.readMessages(stream, new(StreamState), func(message *moqt.Message) (isOpen bool) { // drainTimeout covers a stream that ends without a message.
 		switch stream.SetReader(driver.ReaderFunc(discardInput)); {
-		case message.Type == moqt.TypeFetchOK:
+		case message.Type == moqt.TypeFetchOK && message.Properties.FindMandatory() == 0:
 		case b.rest.End.Group > b.rest.Start.Group+1: // Some publishers serve one group per FETCH.
 			u.fetchesSingleGroups = true
 			b.closeBackfill()

@@ -30,6 +30,7 @@ var failures = [...]failure{
 	{transport.CodeReaderTooSlow, moqt.ErrorInternal, moqt.DoneTooFarBehind, true, "the subscriber does not read its streams"},
 	{transport.CodeFrameTooLarge, moqt.ErrorInternal, moqt.DoneInternalError, false, "an object of the track exceeds the size limit"},
 	{transport.CodeProtocolViolation, moqt.ErrorNotSupported, moqt.DoneInternalError, false, "the relay cannot carry this name or track"},
+	{transport.CodeUnsupported, moqt.ErrorUnsupportedExtension, moqt.DoneInternalError, false, "the track needs an extension that the relay does not implement"},
 }
 
 func findFailure(code transport.ErrorCode) failure {

@@ -194,8 +194,8 @@ func (f *fetch) setCollectedBytes(byteCount int) {
 }
 
 func (f *fetch) handleStart(info *media.LogInfo) {
-	if info.Head.Index == 0 && info.IsPartial && len(info.Properties.Extensions) > 0 { // The publisher has stated an object of that group.
-		info.Head = media.Position{Group: info.FirstGroup, Index: 1}
+	if stated, isStated := findStatedLargest(info); isStated && info.Head.Index == 0 {
+		info.Head = media.Position{Group: stated.Group, Index: 1}
 	}
 	head, r := info.Head, &f.locations
 	switch isAhead := head.Index == 0 || r.Start.Group > head.Group; {
@@ -260,12 +260,13 @@ func (f *fetch) addUnknownRanges() {
 	}
 }
 
-// addUnknownGaps marks the gaps between the object IDs of each incomplete group, since a subgroup that was cut may have had those.
+// addUnknownGaps marks the gaps between the object IDs of each incomplete group and of the newest, since a subgroup that was cut or lags may have those.
 func (f *fetch) addUnknownGaps() {
 	present := map[moqt.Location]bool{}
 	var incomplete []moqt.Location
 	for _, entry := range f.entries {
-		if f.uncovered.Overlaps(media.Range{Start: media.Position{Group: entry.Group}, End: media.Position{Group: entry.Group + 1}}) {
+		group := media.Range{Start: media.Position{Group: entry.Group}, End: media.Position{Group: entry.Group + 1}}
+		if f.uncovered.Overlaps(group) || f.info != nil && group.Contains(f.info.Head) {
 			if present[entry.Location] = true; entry.object != nil && entry.Object > 0 {
 				incomplete = append(incomplete, entry.Location)
 			}
@@ -281,6 +282,10 @@ func (f *fetch) addUnknownGaps() {
 // findLargest returns the location of the log's largest object, if the range reaches its group.
 func (f *fetch) findLargest() moqt.Location {
 	largest := moqt.Location{Group: f.info.Head.Group, Object: f.info.Head.Index - 1}
+	isInHeadGroup := func(entry fetchEntry) bool { return entry.Group == largest.Group }
+	if f.info.IsFromMoQT() && slices.ContainsFunc(f.entries, isInHeadGroup) {
+		largest.Object = 0 // An index can exceed each ID.
+	}
 	for _, entry := range f.entries {
 		if entry.Compare(largest) > 0 {
 			largest = entry.Location
@@ -291,6 +296,10 @@ func (f *fetch) findLargest() moqt.Location {
 
 func (f *fetch) writeEntries() {
 	r, largest := &f.locations, f.findLargest()
+	if stated, isStated := findStatedLargest(f.info); isStated && stated.Compare(largest) > 0 {
+		largest = stated
+		f.uncovered.Add(media.Range{Start: f.info.Head, End: f.info.Head.GetNextGroup()}.Intersect(media.Range{End: media.Position{Group: min(r.End.Group, stated.Group) + 1}}))
+	}
 	if r.End.Compare(largest) > 0 {
 		r.End = largest
 	}

@@ -53,6 +53,7 @@ type group struct {
 	heldBytes              int // Its part of upstream.heldBytes.
 
 	hasEnd, hasDatagram bool
+	endsTrack           bool // Its marker is an End of Track.
 	lacksStart          bool // Its next object is the first that has arrived, and others may precede it.
 	isAbandoned         bool // The publisher has reset a stream.
 	isLost              bool // An object of it has been refused or cut.
@@ -101,9 +102,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 		o.Priority = u.defaultPriority
 	}
 	if o.Status != moqt.StatusNormal {
-		if g.hasEnd, g.endID = true, id; o.Status == moqt.StatusEndOfGroup {
-			g.markerCode = encodeMarker(&o.Object)
-		}
+		g.hasEnd, g.endID, g.markerCode, g.endsTrack = true, id, encodeMarker(&o.Object), o.Status == moqt.StatusEndOfTrack
 		return
 	}
 	if g.ids.Contains(media.Position{Index: id}) {
@@ -175,6 +174,8 @@ func (u *upstream) closeGroup(g *group, isFinal bool) {
 	record := media.MakeEmptyRecord(g.next, g.next.GetNextGroup())
 	if record.IsAssumed, record.Code = !isFinal, g.markerCode; g.isAbandoned {
 		record.Reason, record.Code = media.EndFailed, encodeFinishedMask(g.finishedSubgroups)
+	} else if g.endsTrack {
+		record.Reason = media.EndCompleted
 	}
 	if g.isLost { // Viewers are told at the end of the log, or skip the group at their maximum latency.
 		isFinal = true

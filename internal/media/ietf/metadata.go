@@ -94,7 +94,7 @@ func decodeObject(o *logObject, position media.Position, object *media.Object, s
 	}
 }
 
-// The bit fields of the Code of the RecordEmpty that ends a group with an End of Group object. Bit 0 is set.
+// The bit fields of the Code of the RecordEmpty that ends a group with an End of Group or End of Track object. Bit 0 is set.
 const (
 	markerDatagram      = 2
 	markerPriorityShift = 2
@@ -114,10 +114,15 @@ func encodeMarker(marker *moqt.Object) uint64 {
 	return code
 }
 
-func decodeMarker(group, code uint64) *logObject {
+// decodeMarker takes the event of a RecordEmpty with a Code. Its Reason tells an End of Track, which version 0.4 passes as an End of Group.
+func decodeMarker(event *media.Event) *logObject {
+	group, code, status := event.Range.Start.Group, event.Code, moqt.StatusEndOfGroup
+	if event.Reason == media.EndCompleted {
+		status = moqt.StatusEndOfTrack
+	}
 	return &logObject{Object: moqt.Object{
 		Location: moqt.Location{Group: group, Object: code >> markerIDShift}, Subgroup: code & (1<<markerIDShift - 1) >> markerSubgroupShift,
-		Priority: uint8(code >> markerPriorityShift), HasPriority: true, IsDatagram: code&markerDatagram != 0, Status: moqt.StatusEndOfGroup,
+		Priority: uint8(code >> markerPriorityShift), HasPriority: true, IsDatagram: code&markerDatagram != 0, Status: status,
 	}}
 }
 
@@ -153,11 +158,23 @@ func iterateSubgroupIDs(finished []byte) iter.Seq[uint64] {
 func encodeProperties(properties moqt.Pairs) media.TrackProperties {
 	timescale, _ := properties.FindNumber(moqt.PropertyTimescale)
 	order, _ := properties.FindNumber(moqt.PropertyGroupOrder)
-	milliseconds, _ := properties.FindNumber(moqt.PropertyCacheDuration)
+	milliseconds, hasDuration := properties.FindNumber(moqt.PropertyCacheDuration)
+	if hasDuration {
+		milliseconds = max(milliseconds, 1) // A MaxAge of 0 is no limit.
+	}
 	return media.TrackProperties{
 		Timescale: min(timescale, media.MaxNumber), MaxAge: convertMilliseconds(milliseconds, 24*time.Hour), IsOrdered: order == moqt.OrderAscending,
 		Priority: invertPriority(getDefaultPriority(properties)), Extensions: append([]byte{0}, properties...),
 	}
+}
+
+// findStatedLargest returns the largest object that the publisher has stated at the start of a log, which may lack it.
+// An origin of version 0.4 passes on only its group, or the head of its previous log, which is no higher.
+func findStatedLargest(info *media.LogInfo) (largest moqt.Location, isStated bool) {
+	if largest.Group = info.FirstGroup; info.PreviousHead.Group == info.FirstGroup {
+		largest.Object = max(info.PreviousHead.Index, 1) - 1
+	}
+	return largest, info.IsPartial && info.IsFromMoQT()
 }
 
 func decodeProperties(properties *media.TrackProperties) moqt.Pairs {

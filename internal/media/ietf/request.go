@@ -41,10 +41,11 @@ type requestOwner interface {
 
 // trackRequest is the client's request for a track. It finds the publication, and reads a viewer in the turns of a flow.
 type trackRequest struct {
-	session *Session
-	owner   requestOwner
-	stream  *driver.Stream // Nil for the fill of a subscription.
-	id      uint64
+	session     *Session
+	owner       requestOwner
+	stream      *driver.Stream // Nil for the fill of a subscription.
+	streamState StreamState
+	id          uint64
 	// requested is the track as the client names it, and track as the log does, whose broadcast may be a prefix of the namespace.
 	requested, track media.Track
 	served           lite.Served // The zero value while it waits for a publisher.
@@ -210,7 +211,7 @@ func (r *trackRequest) handleTurn(maxBytes int) {
 
 // HandleReadable implements driver.Reader for the request's stream.
 func (r *trackRequest) HandleReadable(stream *driver.Stream) {
-	err := r.session.readMessages(stream, r.handleMessage)
+	err := r.session.readMessages(stream, &r.streamState, r.handleMessage)
 	if err != nil && !errors.Is(err, io.EOF) { // FIN only says that no update follows.
 		r.cancelRequest()
 	}

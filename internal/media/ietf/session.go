@@ -23,6 +23,7 @@ type Config struct {
 	// Config supplies the directory, the root, the limits and the counters, which are the same in every version.
 	lite.Config
 	Draft     *moqt.Draft
+	Rules     *SessionRules
 	Datagrams transport.DatagramSession
 	// TakeRequestID returns the relay's next request ID.
 	TakeRequestID func() uint64
@@ -141,13 +142,16 @@ func discardInput(stream *driver.Stream) {
 }
 
 // readMessages passes the whole messages of stream to handle, until that returns false. It then returns nil, and otherwise the stream's error.
-func (s *Session) readMessages(stream *driver.Stream, handle func(*moqt.Message) (isOpen bool)) error {
+func (s *Session) readMessages(stream *driver.Stream, state *StreamState, handle func(*moqt.Message) (isOpen bool)) error {
 	for !s.driver.IsClosed() {
 		data, readErr := stream.Peek()
 		message, byteCount, err := s.config.Draft.ParseMessage(data)
 		switch {
 		case err == nil:
-			if stream.Discard(byteCount); !handle(&message) {
+			stream.Discard(byteCount)
+			if violation := s.config.Rules.CheckMessage(state, &message); violation != nil {
+				s.failSession(violation.Code, violation.Err)
+			} else if !handle(&message) {
 				return nil
 			}
 		case !errors.Is(err, moqt.ErrIncomplete):

@@ -88,7 +88,7 @@ func (d *subscription) openSubgroup(o *logObject) (index int) {
 	return len(d.subgroups) - 1
 }
 
-// handleEmpty ends a group, after its End of Group object if it has one.
+// handleEmpty ends a group, after its End of Group or End of Track object if it has one.
 func (d *subscription) handleEmpty(event *media.Event) {
 	if event.Reason == media.EndFailed {
 		d.finishSubgroups(func(g *outgoingSubgroup) bool { return g.endsIn(event.Range) && isInFinishedMask(event.Code, g.ID) })
@@ -96,7 +96,7 @@ func (d *subscription) handleEmpty(event *media.Event) {
 		return
 	}
 	if event.Code != 0 && len(d.info.Properties.Extensions) > 0 {
-		d.writeObject(decodeMarker(event.Range.Start.Group, event.Code))
+		d.writeObject(decodeMarker(event))
 	}
 	d.finishGroups(event.Range)
 }

@@ -53,7 +53,7 @@ func (s *Session) serveSubscription(stream *driver.Stream, message *moqt.Message
 	d.startRequest(s, d, stream, message.RequestID, &message.Parameters)
 	switch previous := s.subscribed[track]; {
 	case d.isStatusOnly:
-	case s.subscriptions[d.id] != nil:
+	case s.subscriptions[d.id] != nil: // SessionRules has forgotten the ID.
 		s.failSession(moqt.CloseInvalidRequestID, errors.New("two subscriptions have the same request ID"))
 		return
 	case previous != nil && !previous.isEnding():
@@ -113,8 +113,8 @@ func (d *subscription) handleStart(event *media.Event) {
 		}
 		return
 	}
-	if d.info.IsPartial && len(d.info.Properties.Extensions) > 0 { // The publisher has stated an object of that group, which the log may lack.
-		d.recordLargest(moqt.Location{Group: d.info.FirstGroup})
+	if stated, isStated := findStatedLargest(d.info); isStated {
+		d.recordLargest(stated)
 	}
 	switch {
 	case head.Index == 0 || start.Group < head.Group: // The viewer gets all objects of the log.
@@ -206,7 +206,7 @@ func (d *subscription) applyUpdate(message *moqt.Message) {
 	if parameters.Filter != nil {
 		d.filter = parameters.Filter.ComputeRange(d.getLargest())
 	}
-	d.preferences.MaxLatency = readDeliveryTimeout(parameters, d.preferences.MaxLatency)
+	d.preferences.MaxLatency = min(readDeliveryTimeout(parameters, d.preferences.MaxLatency), findPublisherTimeout(d.info))
 	d.applyPreferences()
 	d.viewer.SetEnd(d.getEnd())
 	d.cancelSubgroups(transport.CodeCancelled, func(o *outgoingSubgroup) bool {
@@ -229,6 +229,17 @@ func readDeliveryTimeout(parameters *moqt.Parameters, previous time.Duration) ti
 		return previous
 	}
 	return slices.Min(timeouts)
+}
+
+// findPublisherTimeout returns the lower of the track's delivery timeouts.
+func findPublisherTimeout(info *media.LogInfo) time.Duration {
+	timeout, properties := lite.MaxLatency, decodeProperties(&info.Properties)
+	for _, propertyType := range [...]uint64{moqt.PropertyObjectTimeout, moqt.PropertySubgroupTimeout} {
+		if milliseconds, _ := properties.FindNumber(propertyType); milliseconds > 0 {
+			timeout = convertMilliseconds(milliseconds, timeout)
+		}
+	}
+	return timeout
 }
 
 // getEnd returns the position at which the subscription ends by itself.

@@ -23,11 +23,12 @@ const (
 
 // upstream copies one track of the client, which the relay has subscribed to or the client has sent PUBLISH for.
 type upstream struct {
-	session   *Session
-	broadcast *Broadcast
-	track     media.Track
-	stream    *driver.Stream
-	requestID uint64 // Of the SUBSCRIBE.
+	session     *Session
+	broadcast   *Broadcast
+	track       media.Track
+	stream      *driver.Stream
+	streamState StreamState
+	requestID   uint64 // Of the SUBSCRIBE.
 	// onClose is nil except for a PUBLISH, which has stopObserving until it is answered, and may have begun with isPaused.
 	onClose, stopObserving func()
 	// releaseName is set until the first sign of the end of a PUBLISH. precedesNameEnd means that its name had not ended by then.
@@ -117,7 +118,7 @@ func (u *upstream) logProblem(message string, err error) {
 
 // HandleReadable implements driver.Reader for the request's stream.
 func (u *upstream) HandleReadable(stream *driver.Stream) {
-	switch err := u.session.readMessages(stream, u.handleMessage); {
+	switch err := u.session.readMessages(stream, &u.streamState, u.handleMessage); {
 	case err == nil || u.done != nil || isSessionError(err):
 	case u.header == nil:
 		u.failTrack(transport.CodeCancelled)
@@ -136,7 +137,7 @@ func (u *upstream) handleMessage(message *moqt.Message) (isOpen bool) {
 	case isPending && message.Type == moqt.TypeSubscribeOK:
 		if refusal, isRefused := checkTrack(message); isRefused {
 			u.logProblem("refused a track", errors.New(refusal.Reason))
-			u.failTrack(transport.CodeProtocolViolation)
+			u.failTrack(convertError(&refusal))
 		} else {
 			u.session.early.unansweredCount--
 			u.startLog(message)
@@ -165,6 +166,7 @@ func (u *upstream) startLog(message *moqt.Message) {
 	header := media.LogHeader{ID: lite.MakeUnverifiedLogID(rand.Uint64()), IsUnverified: true, Properties: encodeProperties(message.Properties)}
 	if largest != nil {
 		header.FirstGroup, header.IsPartial = largest.Group, true
+		header.PreviousHead = media.Position{Group: largest.Group, Index: min(largest.Object, media.MaxNumber) + 1}
 	}
 	u.logWriter = logWriter{header: &header, timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
 	u.answerTime, u.canRefetch = u.getTime(), u.onClose == nil || u.broadcast.HasNamespace.Load()
@@ -205,7 +207,7 @@ func (u *upstream) awaitsFill() bool {
 }
 
 func (u *upstream) readFetchResponse(stream *driver.Stream) {
-	_ = u.session.readMessages(stream, func(message *moqt.Message) (isOpen bool) { // drainTimeout covers a stream that ends without a message.
+	_ = u.session.readMessages(stream, new(StreamState), func(message *moqt.Message) (isOpen bool) { // drainTimeout covers a stream that ends without a message.
 		if message.Type != moqt.TypeFetchOK {
 			u.endFill()
 		}
@@ -249,7 +251,7 @@ func (u *upstream) isEnding() bool {
 }
 
 func (u *upstream) scheduleReview(deadline time.Duration) {
-	if deadline < u.deadline && !u.isClosed {
+	if deadline < u.deadline && (!u.isClosed || u.backfill != nil) {
 		u.deadline = deadline
 		u.timer.SetDeadline(deadline)
 	}
@@ -264,7 +266,7 @@ func (u *upstream) isDue(deadline time.Duration) bool {
 }
 
 func (u *upstream) handleDeadline() {
-	if u.deadline = driver.Never; u.header != nil {
+	if u.deadline = driver.Never; u.header != nil && !u.isClosed {
 		if u.fill.isPending && u.isDue(u.fill.inputTime+drainTimeout) {
 			u.endFill()
 		}
@@ -278,6 +280,7 @@ func (u *upstream) reviewTrack() {
 	lastTime := max(u.inputTime, u.drainTime)
 	switch u.reviewAcceptance(); {
 	case u.isClosed:
+		u.reviewBackfill()
 	case u.header == nil:
 		if u.isDue(u.startTime+lite.StreamCreditTimeout) && u.stream.IsWaitingForCredit() {
 			u.session.config.OnStreamLimit(u.track)
@@ -336,6 +339,7 @@ func (u *upstream) finishLog(isQuiet bool) {
 	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput(), u.hasAllStreams(), reason == media.EndLeft)
 	u.openLog().End(reason, uint64(code))
 	u.closeUpstream()
+	u.reviewBackfill()
 }
 
 // stopLog ends a log that another can follow.
@@ -363,6 +367,7 @@ func (u *upstream) closeUpstream() {
 	if u.isClosed = true; u.header == nil && u.requestID != 0 {
 		s.early.unansweredCount--
 	}
+	u.deadline = driver.Never
 	u.timer.SetDeadline(driver.Never)
 	u.reviewAcceptance()
 	u.startDrain()
@@ -372,7 +377,7 @@ func (u *upstream) closeUpstream() {
 	if u.fill.isPending && u.fill.stream != nil {
 		u.fill.stream.Reset(transport.CodeCancelled)
 	}
-	if u.backfill != nil {
+	if u.groups, u.finished = nil, nil; u.backfill != nil && !u.writer.CanRefetch() {
 		u.backfill.closeBackfill()
 	}
 	if u.done != nil {

@@ -177,11 +177,20 @@ func (d *downstream) applyUpdate(options v1.Options) {
 	if d.applyTakeoverNotice(options) || d.end.hasFIN || d.end.hasResult && d.options.EndFrame > 0 { // A group has only one stream.
 		return
 	}
+	d.dropEarlierStart(options.StartGroup)
 	hasReachedEnd, previousEnd := d.isBounded() && d.end.hasResult && d.end.reason == 0, d.options.EndGroup
 	if d.options = options; hasReachedEnd && (options.EndGroup == 0 || options.EndGroup > previousEnd) {
 		d.replaceViewer(previousEnd + 1)
 	} else {
 		d.applyOptions()
+	}
+}
+
+// dropEarlierStart accounts for the groups that an update adds before the stated start, which the subscription does not get.
+func (d *downstream) dropEarlierStart(startGroup uint64) {
+	if stated := d.output.statedStart; d.statesRange() && startGroup != d.options.StartGroup && startGroup > 0 && startGroup < stated {
+		d.output.statedStart = startGroup
+		d.reportDroppedGroups(startGroup-1, stated-1)
 	}
 }
 

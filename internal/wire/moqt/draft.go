@@ -25,6 +25,7 @@ type Draft struct {
 
 	layouts      map[MessageType][]messageField
 	parameters   map[ParameterType]parameterEncoding
+	scopes       parameterScopes
 	maxRangeEnd  uint64 // The highest serialization flags of an End of Range.
 	readFilter   func(*reader) Filter
 	appendFilter func([]byte, Filter) []byte
@@ -39,7 +40,15 @@ var Draft18 = &Draft{
 		TypeFetchOK:   {fieldEndOfTrack, fieldExclusiveEnd, fieldParameters, fieldProperties},
 		typePublishOK: commonLayouts[TypeRequestOK],
 	}),
-	parameters:  commonParameters,
+	parameters: commonParameters,
+	scopes: parameterScopes{ // A PUBLISH_OK is a TypeRequestOK. The range of a FETCH is parsed as its filter.
+		ParameterObjectTimeout: {TypeSubscribe, TypeRequestUpdate, TypeRequestOK}, ParameterSubgroupTimeout: {TypeSubscribe, TypeRequestUpdate, TypeRequestOK},
+		ParameterRendezvousTimeout: {TypeSubscribe}, ParameterFillTimeout: {TypeFetch}, parameterPrefix: {TypeRequestUpdate},
+		ParameterExpires: {TypeSubscribeOK, TypePublish, TypeRequestOK}, parameterLargest: {TypeSubscribeOK, TypePublish, TypeRequestOK},
+		ParameterForward:  {TypeSubscribe, TypeRequestUpdate, TypePublish, TypeRequestOK, TypeSubscribeTracks},
+		ParameterPriority: {TypeSubscribe, TypeFetch, TypeRequestUpdate, TypeRequestOK}, parameterFilter: {TypeSubscribe, TypeFetch, TypeRequestUpdate, TypeRequestOK},
+		ParameterGroupOrder: {TypeSubscribe, TypeFetch, TypeRequestOK}, ParameterNewGroupRequest: {TypeSubscribe, TypeRequestUpdate, TypeRequestOK},
+	},
 	maxRangeEnd: flagsUnknownRange,
 	readFilter:  readSubscriptionFilter, appendFilter: appendSubscriptionFilter,
 }
@@ -57,6 +66,17 @@ var Draft22 = &Draft{
 		parameterFill: encodingFill, ParameterIncludeProperties: encodingFlag,
 		0x25: encodingRangeFilter, 0x26: encodingRangeFilter, 0x27: encodingRangeFilter, 0x28: encodingRangeFilter, 0x29: encodingRangeFilter,
 	}),
+	scopes: parameterScopes{
+		ParameterObjectTimeout: {TypeSubscribe, TypeRequestUpdate, TypePublish}, ParameterSubgroupTimeout: {TypeSubscribe, TypeRequestUpdate, TypePublish},
+		ParameterRendezvousTimeout: {TypeSubscribe}, ParameterFillTimeout: {TypeFetch, typeFill}, parameterPrefix: {TypeRequestUpdate},
+		ParameterExpires: {TypeSubscribeOK, TypePublish, TypeRequestOK}, parameterLargest: {TypeSubscribeOK, TypePublish, TypeRequestOK, TypeStateNotify},
+		ParameterForward:         {TypeSubscribe, TypeRequestUpdate, TypePublish, TypeStateNotify, TypeSubscribeTracks},
+		ParameterPriority:        {TypeSubscribe, TypeFetch, TypeRequestUpdate, TypePublish, typeFill},
+		parameterFilter:          {TypeSubscribe, TypeFetch, TypeRequestUpdate, TypePublish, TypeStateNotify, typeFill},
+		ParameterGroupOrder:      {TypeSubscribe, TypeFetch, TypePublish, TypeSubscribeTracks, typeFill},
+		ParameterNewGroupRequest: {TypeSubscribe, TypeRequestUpdate}, parameterFill: {TypeSubscribe, TypeRequestUpdate},
+		ParameterIncludeProperties: {TypeSubscribe, TypeFetch, TypeTrackStatus, TypeSubscribeTracks},
+	},
 	maxRangeEnd: flagsTimedOutRange,
 	readFilter:  readLocationFilter, appendFilter: appendLocationFilter,
 }

@@ -42,5 +42,7 @@ const (
 	CloseProtocolViolation   = 0x03
 	CloseInvalidRequestID    = 0x04
 	CloseDuplicateTrackAlias = 0x05
+	CloseInvalidPath         = 0x08
 	CloseTokenCacheOverflow  = 0x13
+	CloseInvalidAuthority    = 0x19
 )

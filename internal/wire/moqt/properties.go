@@ -8,12 +8,14 @@ import (
 
 // The properties that a relay interprets. Those of time are from draft-ietf-moq-loc.
 const (
-	PropertyCacheDuration = 0x04
-	PropertyTimescale     = 0x08
-	PropertyImmutable     = 0x0b
-	PropertyPriority      = 0x0e
-	PropertyTimestamp     = 0x10
-	PropertyGroupOrder    = 0x22
+	PropertyObjectTimeout   = 0x02
+	PropertyCacheDuration   = 0x04
+	PropertySubgroupTimeout = 0x06
+	PropertyTimescale       = 0x08
+	PropertyImmutable       = 0x0b
+	PropertyPriority        = 0x0e
+	PropertyTimestamp       = 0x10
+	PropertyGroupOrder      = 0x22
 )
 
 // Pair is a key-value pair. An even Type has Number, and an odd one Bytes.
@@ -79,29 +81,31 @@ func (p Pairs) IteratePairs() iter.Seq[Pair] {
 	}
 }
 
-// FindNumber returns the value of a property with an even type, which may also be within PropertyImmutable.
-func (p Pairs) FindNumber(propertyType uint64) (value uint64, isFound bool) {
+// findPair returns the first selected pair, which may also be within PropertyImmutable.
+func (p Pairs) findPair(isSelected func(propertyType uint64) bool) (_ Pair, isFound bool) {
 	for pair := range p.IteratePairs() {
-		if pair.Type == propertyType {
-			return pair.Number, true
+		if isSelected(pair.Type) {
+			return pair, true
 		} else if pair.Type != PropertyImmutable {
 			continue
 		}
 		for nested := range Pairs(pair.Bytes).IteratePairs() {
-			if nested.Type == propertyType {
-				return nested.Number, true
+			if isSelected(nested.Type) {
+				return nested, true
 			}
 		}
 	}
-	return 0, false
+	return Pair{}, false
+}
+
+// FindNumber returns the value of a property with an even type.
+func (p Pairs) FindNumber(propertyType uint64) (value uint64, isFound bool) {
+	pair, isFound := p.findPair(func(other uint64) bool { return other == propertyType })
+	return pair.Number, isFound
 }
 
 // FindMandatory returns the type of a mandatory track property, or 0. A receiver must refuse a track with one that it does not implement.
 func (p Pairs) FindMandatory() (propertyType uint64) {
-	for pair := range p.IteratePairs() {
-		if pair.Type >= 0x4000 && pair.Type <= 0x7fff {
-			return pair.Type
-		}
-	}
-	return 0
+	pair, _ := p.findPair(func(other uint64) bool { return other >= 0x4000 && other <= 0x7fff })
+	return pair.Type
 }

@@ -33,6 +33,9 @@ func (v Version) AppendSetup(buffer []byte, message Setup) []byte {
 	return finishMessage(buffer, bodyOffset)
 }
 
+// ErrSecondSetup closes a session whose remote side has opened a further stream of StreamSetup.
+var ErrSecondSetup = fmt.Errorf("%w: the session has a second SETUP", ErrMalformed)
+
 // ParseSetup decodes a SETUP.
 func (v Version) ParseSetup(buffer []byte, message *Setup) (byteCount int, err error) {
 	d := decoder{version: v}
