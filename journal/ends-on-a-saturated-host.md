@@ -56,7 +56,7 @@ A lease leaves 450 ms. A relay that first waits for longer than that had the sam
 - **The busiest origin of an upgrade with 150 relays.** It got 12 ms of CPU time a second, and its storm needed 55 ms: 16 for its publisher's input, and 11 to mark that session's 4,400 names as slow.
   The session's ends and evidence waited 4.8 s behind that input. The steady load with the upgrade is 1.8 to 1.9 of the 2 cores.
   Of four runs, one passed, two had 1,705 and 2,930 stale names with 4,479 and 586,718 false ends, and an invalid one failed likewise.
-  Once starved loops [changed their processor](processor-migration.md), two runs had no false end, and one name that was 5 ms late. Version 0.4 passed one run, and had 13,440 false ends in another.
+  Once starved loops changed their processor, two runs had no false end, and one name that was 5 ms late. Version 0.4 passed one run, and had 13,440 false ends in another.
 - **Overdue ends beside 160 busy loops.** 8,000 ends take 7 to 10 ms of CPU time with their input and packets, and the relay gets two turns of at most 4 ms in the promised second.
   Three of ten runs passed, and none of three before. Version 0.3 failed its one run. Polling instead of sleeping passed one of eight, and small pages from a peak of 40 ms two of seven.
 - **20,000 ends with 1.5% of a core.** At 1 to 1.5 µs each they need 1.3 to 2 s, and a lease with its lead leaves 1.2 s. `TestStarvedRelayEndsManyNamesInTime` passed four of six runs.
