@@ -40,9 +40,9 @@ type Query struct {
 	link          *Link
 	sentAt        timing.Time
 	announceCount uint64 // That of the link at sentAt.
-	// awaitedCount is the number of answers after which the query is complete.
-	awaitedCount int
-	isWatching   bool
+	// awaited has the names whose answers a table query still needs.
+	awaited    map[*broadcast]struct{}
+	isWatching bool
 	// isSurvey is set if the name stands for others that have had no query.
 	isSurvey bool
 }
@@ -140,10 +140,15 @@ func (l *Link) sendUrgentQuery(b *broadcast) {
 func (l *Link) sendQuery(prefix string, awaited ...*broadcast) *Query {
 	q := &Query{
 		Request: v1.AnnounceRequest{Prefix: prefix, ExcludeHop: l.table.GetRelayID()},
-		link:    l, sentAt: l.table.GetTime(), announceCount: l.announceCount, awaitedCount: len(awaited),
+		link:    l, sentAt: l.table.GetTime(), announceCount: l.announceCount,
+	}
+	if prefix == "" {
+		q.awaited = make(map[*broadcast]struct{}, len(awaited))
 	}
 	for _, b := range awaited {
-		b.queriedAt = q.sentAt
+		if b.queriedAt = q.sentAt; prefix == "" {
+			q.awaited[b] = struct{}{}
+		}
 	}
 	l.addRequest(&q.request, l.config.Transport.OpenQuery(q), QueryTimeout)
 	return q
@@ -197,10 +202,7 @@ func (q *Query) countAnswer(b *broadcast) {
 	if b.hintedAt, q.deadline = now, max(q.deadline, now+QueryTimeout); q.Request.Prefix == "" {
 		q.link.tableAnsweredAt = now
 	}
-	if b.queriedAt >= q.sentAt {
-		q.awaitedCount--
-	}
-	if q.awaitedCount <= 0 && !q.isWatching {
+	if delete(q.awaited, b); len(q.awaited) == 0 && !q.isWatching {
 		q.closeStream()
 	}
 }

@@ -150,6 +150,23 @@ func TestPublisherBehindAFurtherExternalRelayMustAnswerProbes(t *testing.T) {
 	assert.Nil(t, f.relay.FindAnnounced("x"))
 }
 
+// The carrier of a table track gets a query of its own at each tick.
+func TestTableQueryAwaitsItsLastNameAlthoughAnotherHasAQueryOfItsOwn(t *testing.T) {
+	f, names := newFixture(t), nodetest.GenerateNames(0, 2*sampleSize)
+	meshHops := []uint64{publisherID + 1, meshMarker, 5, externalID}
+	f.startNames(foreignHops, names...)
+	f.announceNames(meshHops, "carrier")
+	q := f.takeNextQuery()
+	require.Empty(t, q.Request.Prefix)
+	f.sendQuery("carrier", f.broadcastsByName["carrier"])
+	q.HandleAnnounce(newMessage("carrier", meshHops))
+	for _, name := range names {
+		require.False(t, q.isClosed, "before %s", name)
+		q.HandleAnnounce(newMessage(name, foreignHops))
+	}
+	assert.True(t, q.isClosed)
+}
+
 // A busy moq-relay has taken 3 s to drop a publisher. Only probes would show that, and it logs each of them.
 func TestVanishedPublisherEndsInTimeAtAnExternalRelayThatExceedsItsIdleTimeout(t *testing.T) {
 	f := newFixture(t)
