@@ -23,7 +23,8 @@ The shortest incomplete frames go first. Otherwise the ones that are about to fi
 A stream refers to its payload, so an eviction frees nothing while a slow subscriber has the frame. Charging each stream for it would count a keyframe once per viewer. Counting it while it is cached would close fast viewers of a small relay.
 So the loop counts references to each payload above one turn, and the cache reports evictions. An evicted payload counts once in the whole process, and is divided among its streams only when something has to be shed.
 That alone closed a fast Go viewer of three frames of 30 MB at a relay with 512 MiB. So a Go client is sent at most 40 MiB of such payloads at a time, and its further frames wait in the cache.
-With one limit for both kinds, incomplete frames from a peer still got such a viewer closed at 34 MiB, as a model tester found. Evicted frames are therefore shed only once they alone exceed the limit. Until then incomplete frames keep half of it.
+With one limit for both kinds, incomplete frames from a peer still got such a viewer closed at 34 MiB, as a model tester found. Evicted frames are therefore shed only once they alone take half of `max-cache-mib`, as a full cache would. Until then incomplete frames keep half of their limit.
+Other viewers were closed likewise. Their flows cannot foresee a frame's size, so they get no turn beyond the 40 MiB, unless they have had only small frames.
 
 ## Sessions
 

@@ -61,7 +61,7 @@ func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int, evictions *driver
 	h.loop.SetCPUMonitor(r.admission.monitor.IsShortOfCPU)
 	h.loop.SetRoundEnd(h.finishRound)
 	h.loop.LimitHeldBytes(driver.HeldLimit{
-		MaxBytes: h.memory.getHeldLimit(), MaxEvictedBytes: h.memory.getTotalHeldLimit(), Evictions: evictions, GetTenant: getTenant,
+		MaxBytes: h.memory.getHeldLimit(), MaxEvictedBytes: max(h.memory.maxBytes/residentFactor, h.memory.getTotalHeldLimit()), Evictions: evictions, GetTenant: getTenant,
 		OnClose: func(session *driver.Session) {
 			r.logLimited("closed a session whose incomplete frames or unread output exhaust max-cache-mib",
 				"address", session.GetTransport().GetRemoteAddress().String())

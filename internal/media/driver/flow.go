@@ -89,7 +89,8 @@ type Flow struct {
 	holdDeadline  time.Duration // Until then the busy streams hold back the others.
 	openingStream *Stream       // The last one of a turn that may be waiting for stream credit, or nil.
 	// unconfirmedBytes were passed to a transport.EventSession since it last had to report their transmission.
-	unconfirmedBytes int
+	unconfirmedBytes    int
+	largestPayloadBytes int // Of those that were queued within maxSharedBacklogBytes.
 
 	isTurnRequested, wasTurnFull, hasEnded, isClosed bool
 	flowSchedule
@@ -249,7 +250,11 @@ func (f *Flow) runTurn() (cost int) {
 	f.expireGroups()
 	if freeBytes := f.getFreeBytes(); f.isTurnRequested && freeBytes > 0 {
 		f.isTurnRequested = false
-		f.config.OnTurn(freeBytes)
+		if f.lacksPayloadSpace() {
+			f.AwaitPayloadSpace()
+		} else {
+			f.config.OnTurn(freeBytes)
+		}
 	}
 	f.turnNumber, f.busyCount, f.turnTime = f.turnNumber+1, 0, l.now
 	var lastCall *blockingStream

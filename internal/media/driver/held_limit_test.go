@@ -62,3 +62,24 @@ func TestPayloadThatSeveralLoopsHaveEvictedCountsOnce(t *testing.T) {
 	require.Zero(t, evictions.GetDuplicateBytes())
 	require.Empty(t, evictions.loopCounts)
 }
+
+func TestLargeFramesOfAClientWaitForTheirTurnBeyondItsPayloadLimit(t *testing.T) {
+	const flowCount, payloadBytes = 10, 8 << 20
+	loop, payload := NewLoop(), make([]byte, payloadBytes)
+	loop.LimitHeldBytes(HeldLimit{})
+	client := &Session{loop: loop, config: SessionConfig{IsClient: true}, events: instantSession{}}
+	frameCount, peakBytes := 0, 0
+	for range flowCount {
+		var flow *Flow
+		flow = client.NewFlow(FlowConfig{OnTurn: func(int) {
+			flow.OpenGroup(0, nil).WriteFrame(nil, payload)
+			frameCount, peakBytes = frameCount+1, max(peakBytes, client.payloadBytes)
+		}})
+		flow.RequestTurn()
+	}
+	for loop.scheduler.hasOutput() {
+		loop.scheduler.sendOutput()
+	}
+	require.Equal(t, flowCount, frameCount)
+	require.LessOrEqual(t, peakBytes, maxSessionPayloadBytes+payloadBytes)
+}

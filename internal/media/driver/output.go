@@ -74,7 +74,7 @@ func (s *Stream) WriteFrame(prefix, payload []byte) {
 	if s.markPending(); out.unsentBytes > maxSharedBacklogBytes {
 		out.pinnedBytes += len(payload)
 	} else if out.flow != nil {
-		queued = s.session.acquirePayload(payload)
+		queued, out.flow.largestPayloadBytes = s.session.acquirePayload(payload), max(out.flow.largestPayloadBytes, len(payload))
 	}
 	out.copied.pushItems(prefix...)
 	if chunks := out.chunks.getItems(); len(chunks) > 0 && len(chunks[len(chunks)-1].shared) == 0 {

@@ -120,6 +120,12 @@ func (f *Flow) GetMaxPayloadBytes() int {
 	return max(maxSessionPayloadBytes-f.session.payloadBytes, turnBytes)
 }
 
+// lacksPayloadSpace applies the limit to an owner that cannot foresee the size of its next frame. A track of small frames never waits.
+func (f *Flow) lacksPayloadSpace() bool {
+	hasSmallFrames := f.largestPayloadBytes > 0 && f.largestPayloadBytes <= turnBytes
+	return f.session.payloadBytes > maxSessionPayloadBytes && f.session.config.IsClient && !hasSmallFrames
+}
+
 // AwaitPayloadSpace is RequestTurn once GetMaxPayloadBytes admits any frame.
 func (f *Flow) AwaitPayloadSpace() {
 	if !f.awaitsSpace {
