@@ -36,6 +36,18 @@ func (t *Table) setMoveMark(set *lease.Set, mark publisher.MoveMark, isPresent b
 	t.moveMarks[mark] = sets
 }
 
+// markEarlierMoves follows the first claim of p, which has siblings. Its publisher may have reached this relay before that claim.
+func (p *Publication) markEarlierMoves() {
+	if p.GetRun() == 0 || p.IsLocal() {
+		return
+	}
+	for local := range p.IterateSiblings() {
+		if local.IsLocal() && local.ID > p.ID && local.GetRun().Continues(p.GetRun()) {
+			p.origin.table.Publishers.HandleLatePredecessor(local.ID, p.GetName())
+		}
+	}
+}
+
 // renewFromMove gives an announced publication the evidence of the origin to which its publisher has moved, until the claim of that move arrives.
 // A mark does not say whether that publisher is slow.
 func (p *Publication) renewFromMove() {

@@ -108,6 +108,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 	} else {
 		p.joinSiblings(first)
 		p.reportRank()
+		p.markEarlierMoves()
 	}
 	if !o.linkNamedPublication(p) || o.isLocal() {
 		o.assignOrdinal(p)

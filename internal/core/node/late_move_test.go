@@ -128,3 +128,21 @@ func TestMoveWhoseClaimOutlastsItsMarkEndsNothing(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+// A name that starts just before its publisher moves can reach the next origin ahead of its first claim.
+func TestMoveThatOvertakesItsFirstClaimEndsNothing(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		for name, losePrevious := range previousLosses {
+			m := startLateMove(t, isV1)
+			m.second.GetEndpoint(m.edge).SetDelay(100 * time.Millisecond)
+			m.previous.Publish("live/b")
+			m.AdvanceTime(50 * time.Millisecond)
+			m.next.Publish("live/b")
+			m.AdvanceTime(time.Second)
+			require.Equal(t, []string{"+b"}, m.watcher.ReadEvents(), name)
+			losePrevious(m)
+			m.AdvanceTime(3 * timing.Retention)
+			require.Empty(t, m.watcher.ReadEvents(), name)
+		}
+	})
+}

@@ -58,10 +58,22 @@ type endedMark struct {
 }
 
 // beginMove marks a start that is known to continue a publication. Otherwise a mesh that has just started would mark each of its names.
-func (p *Publication) beginMove(name []byte, continuedID uint64) {
-	if r := p.session.registry; p.run.Continues(p.run) && continuedID != 0 {
-		p.moveMark, p.movedAt = ComputeMoveMark(string(name), p.run), r.clock.Now
-		r.movedPublications = append(r.movedPublications, p)
+func (p *Publication) beginMove(mark MoveMark) {
+	r := p.session.registry
+	p.moveMark, p.movedAt = mark, r.clock.Now
+	r.movedPublications = append(r.movedPublications, p)
+}
+
+// HandleLatePredecessor marks the publication with id, after the claim of an older one of its run has arrived. If
+// another origin has marked name since that start, the publisher has moved on instead, and got a lower ID as a standby.
+func (r *Registry) HandleLatePredecessor(id uint64, name string) {
+	p := r.publications[id]
+	if p == nil || p.moveMark != 0 || r.clock.Now-p.startedAt >= moveMarkDuration {
+		return
+	}
+	if mark := ComputeMoveMark(name, p.run); !r.table.HasMoveMark(mark, p.startedAt) {
+		p.beginMove(mark)
+		p.queueChange()
 	}
 }
 

@@ -59,7 +59,7 @@ type Publication struct {
 	hopID     uint64
 	run       Run
 	startedAt timing.Time
-	movedAt   timing.Time // The start, if it has had a moveMark.
+	movedAt   timing.Time // When it has last got a moveMark.
 	moveMark  MoveMark
 	position  int // In session.publications.
 	status    status
@@ -128,7 +128,10 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	if !s.isListed {
 		s.isListed, r.sessions = true, append(r.sessions, s)
 	}
-	if p.beginMove(name, continuedID); isGated {
+	if continuedID != 0 && run.Continues(run) {
+		p.beginMove(ComputeMoveMark(string(name), run))
+	}
+	if isGated {
 		p.applyGate(statusWithheld)
 	}
 	p.applyState()
