@@ -37,6 +37,15 @@ The path alone would not do, since a border behind a draining relay lacks one wh
 A first version of `external-detours` had false ends in 168 of 1,500 schedules. Most of those were changes between two live publishers, which no border can avoid: 45 of 400 schedules
 still had one after the first rules. They are now excused after a fault.
 
+In its final form, 4,000 schedules have no violation. 41 of 50,000 new schedules of `external` have one:
+
+| Schedules | Violation |
+| --- | --- |
+| 32 | A name with several publishers is missing for 3.1 to 5.9 s. In 27 of them one publisher has left silently. |
+| 5 | Such a name restarts twice. |
+| 1 | A name that its foreign publisher has started again ends. It was not traced. |
+| 3 | A foreign publisher is shown for 5.0 to 5.6 s after it has left, while external relays on its route are paused, cut or killed. |
+
 With 40,000 exported names and no traffic, a link's review takes 54 to 63 ms of CPU time a second, against 43 to 52 ms before. With 400 names both take 0.5 to 0.9 ms. Those are three alternating runs on a busy host.
 
 ## What remains
