@@ -40,6 +40,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Leases under overload](overload.md)
 - [Large reroutes and overload](large-reroutes.md)
 - [Starved hubs](starved-hubs.md)
+- [A starved relay changes its processor](processor-migration.md)
+- [Holding the starts of a contested backlog](held-starts.md)
 - [Watchers read a shared log](watcher-logs.md)
 - [Fair turns on a client loop](fair-turns.md)
 - [Standbys and hubs under load](standbys-and-hubs-under-load.md)

@@ -1,9 +1,7 @@
-# A takeover arrives late and with a gap on a saturated host
+# A takeover arrived late on a saturated host
 
-**Found by** a run of the lab.
-
-**Symptom.** `production-uneven --family tiered --seed 7102` had 4,574 false ends in a preload of 7.5 s.
-
-**Cause.** Two names were traced. Each had two publishers, and restarted 8.01 s after its publication with a gap of 0.5 to 0.6 s. That fits a takeover that overload has delayed by more than a lease.
-
-**State.** Open, with no fix and no test.
+- **Found by** runs of the lab: `production-uneven --family tiered --seed 7102`, and `production --family deep` with a standby for a quarter of the names.
+- **How it showed:** Names with two publishers restarted over 8 s after both had begun, which counts as a false end.
+- **Cause:** A name started while the claim of its newer publication was in a backlog. The takeovers more than doubled the time of that backlog.
+- **Fix:** A late relay [holds the first starts](../held-starts.md) of a large backlog that has a contested name. Names that started before still restart late if the backlog takes over 8 s.
+- **Test:** `TestLateClaimOfABacklogEndsNoName` and `TestTakeoverInABacklogDoesNotWaitForItsOtherClaims`. The remainder is `TestNameThatStartsBeforeItsBacklogShowsRestartsInTime`, an expected failure.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 const (
@@ -88,4 +90,22 @@ func TestTakeoverInABacklogDoesNotWaitForItsOtherClaims(t *testing.T) {
 	output.IsCut = false
 	runLateTicks(m.Mesh, backlogLateness, 4*time.Second)
 	require.Equal(t, m.other.ID, m.edge.FindAnnounced("local").GetOriginID())
+}
+
+// The edge starts its own name before a live set shows the backlog that has the rival.
+func TestNameThatStartsBeforeItsBacklogShowsRestartsInTime(t *testing.T) {
+	const restartWindow = 8 * time.Second
+	m := startBacklog(t, backlogLateness, "contested", 0)
+	m.edge.Publish("local")
+	runLateTicks(m.Mesh, backlogLateness, timing.Tick)
+	m.edge.GetEndpoint(m.newer).ReadBytesPerSecond /= 2
+	m.newer.Publish("local")
+	runLateTicks(m.Mesh, backlogLateness, restartWindow)
+	var violation error
+	if m.edge.FindAnnounced("local").IsLocal() {
+		violation = errors.New("the takeover is still due after 8 s")
+	}
+	runLateTicks(m.Mesh, backlogLateness, 3*restartWindow)
+	require.Equal(t, m.newer.ID, m.edge.FindAnnounced("local").GetOriginID())
+	testsupport.ExpectFailure(t, violation)
 }
