@@ -26,7 +26,7 @@ type announceReader struct {
 	unawaitedCount int                // The names of listing that have confirmed nothing.
 	message        v1.Announce
 	ids            announceDecoder
-	unsentRefusals chan v1.Refusal // Nil until the first refusal.
+	refusals       refusalQueue
 	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
 	refusalCode transport.ErrorCode
 }

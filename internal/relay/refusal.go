@@ -9,8 +9,12 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// maxUnsentRefusals bounds the refusals that wait for a client to read them. Further ones are only counted.
-const maxUnsentRefusals = 64
+const (
+	// maxUnsentRefusalBytes bounds the refusals that wait for a client to read them. Further ones are only counted.
+	maxUnsentRefusalBytes = 16 << 10
+	// maxUnsentLimitRefusalBytes holds those of a whole table. The Go package needs each, or a move gives a refused name the room of an accepted one.
+	maxUnsentLimitRefusalBytes = 32 << 20
+)
 
 const labelInvalidName = "client_invalid_name"
 
@@ -73,33 +77,58 @@ func (a *namePublisher) refuseAnnouncementLocked(relativeName []byte, reason ann
 	a.reportRefusal(relativeName, reason)
 }
 
+// refusalQueue has the encoded refusals that wait for a client. Relay.mutex guards it.
+type refusalQueue struct {
+	output []byte
+	// byteCount includes the output that is being written. The session is charged for it.
+	byteCount int
+	hasOutput chan struct{} // Nil until the first refusal.
+}
+
 // queueRefusal is the namePublisher.reportRefusal of moq-lite.
 func (a *announceReader) queueRefusal(suffix []byte, reason announceRefusal) {
-	c := a.client
-	if a.refusalCode = reason.code; a.unsentRefusals == nil {
-		a.unsentRefusals = make(chan v1.Refusal, maxUnsentRefusals)
-		go c.sendRefusals(a.unsentRefusals)
+	c, q, maxBytes := a.client, &a.refusals, maxUnsentRefusalBytes
+	if a.refusalCode = reason.code; q.hasOutput == nil {
+		q.hasOutput = make(chan struct{}, 1)
+		go c.sendRefusals(q)
 	}
-	if len(a.unsentRefusals) == maxUnsentRefusals {
+	if c.usesRecords() && reason.code == transport.CodeLimitExceeded {
+		maxBytes = maxUnsentLimitRefusalBytes
+	}
+	if q.byteCount >= maxBytes {
 		return
 	}
-	description := reason.Description
+	description, previousLength := reason.Description, len(q.output)
 	if reason == refusalOutsideGrant {
 		description = fmt.Sprintf("%s, %.1024s", description, fmt.Sprintf("%+q", c.grant.Put))
 	}
-	a.unsentRefusals <- v1.Refusal{Broadcast: string(suffix[:min(len(suffix), v1.MaxNameBytes)]), Code: uint64(reason.code), Reason: description}
+	q.output = v1.AppendRefusal(q.output, v1.Refusal{Broadcast: string(suffix[:min(len(suffix), v1.MaxNameBytes)]), Code: uint64(reason.code), Reason: description})
+	q.byteCount += len(q.output) - previousLength
+	c.quota.AddHeldBytes(len(q.output) - previousLength)
+	select {
+	case q.hasOutput <- struct{}{}:
+	default:
+	}
 }
 
 // sendRefusals returns when the session ends, or when a write fails because the client does not know the stream type.
-func (c *client) sendRefusals(refusals <-chan v1.Refusal) {
+func (c *client) sendRefusals(q *refusalQueue) {
 	stream, err := c.openStream([]byte{v1.StreamRefusal}, transport.PriorityDefault)
 	for err == nil {
 		select {
-		case refusal := <-refusals:
-			_, err = stream.Write(v1.AppendRefusal(nil, refusal))
+		case <-q.hasOutput:
 		case <-c.session.Context().Done():
 			return
 		}
+		c.relay.mutex.Lock()
+		output := q.output
+		q.output = nil
+		c.relay.mutex.Unlock()
+		_, err = stream.Write(output)
+		c.relay.mutex.Lock()
+		q.byteCount -= len(output)
+		c.relay.mutex.Unlock()
+		c.quota.AddHeldBytes(-len(output))
 	}
 }
 

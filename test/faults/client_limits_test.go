@@ -16,8 +16,9 @@ import (
 
 func TestRefusedNamesDisplaceNoAcceptedOneInAMove(t *testing.T) {
 	for name, testCase := range map[string]struct{ refusedCount, replacedCount int }{
-		"more refusals than the relay reports":    {400, 0},
-		"accepted names that follow refused ones": {10, 5},
+		"only refused names follow":                    {400, 0},
+		"accepted names that follow many refused ones": {5000, 50},
+		"accepted names that follow refused ones":      {10, 5},
 	} {
 		runVirtualSubtest(t, name, func(t *testing.T) {
 			fallback := startRelay(t, "fallback", "--max-session-broadcasts", "100")
