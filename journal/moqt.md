@@ -80,3 +80,18 @@ a second path through the admission of requests. Names as NAMESPACE messages on 
 - **SUBSCRIBE_TRACKS** needs track names in announcements, or a track list per name as a log of its own that each edge reads. Only the second leaves the announcement layer alone.
 - **Several publishers of one namespace, each with other tracks,** contradict one publication per name.
 - Priority updates and NEW_GROUP_REQUEST to the publisher, range filters, and token aliases.
+
+## Two bugs that stay open
+
+**An echo that overtakes an end** (`TestMoQTEchoThatOvertakesAnEndStartsNoName`). In one history, a standby's application has ended its name, and the thread that resets the
+stream is blocked for T while another answers requests. In the other, it publishes for T longer. The relay gets the same bytes until T, for any request that it can send,
+because MoQT orders no answer after the end of another stream. The second history needs a start within 3 s, and the first none, for every T.
+Preferring "no reappearance" would mean that no MoQT name ever starts after a gate. A further wait would only move T. Nobody has checked this argument yet.
+
+**A group below the log's first** (`TestMoQTGroupBelowTheFirstIsDelivered`). A viewer requests a log from its start on. Nothing was built, for these reasons:
+
+| Option | Why not |
+| --- | --- |
+| Viewers also request all earlier positions | The origin takes that for a FETCH of the whole track. A request for only new records is a new message on every hop. |
+| A new log from the lower group | It cuts the open groups, and a viewer's relay takes it for a restart. |
+| The object goes into the newest group, with its true group as metadata | Version 0.4 and moq-lite would pass it under the wrong group. |

@@ -154,7 +154,9 @@ func (c *cursor) spliceRecord(event *Event, record *Record) (isNew bool) {
 	if record.Range.IsLeadingGap() {
 		return false
 	}
-	if !g.hasEnded && g.unfilledLog == c.header.ID && (lacksObjects || len(g.ids) > 1) {
+	stated := c.header.PreviousHead
+	lacksStated := stated.Group == number && !g.ids.Covers(MakeIDRange(0, stated.Index))
+	if !g.hasEnded && g.unfilledLog == c.header.ID && (lacksObjects || lacksStated || len(g.ids) > 1) {
 		c.reportGapAtSplice(number, g)
 	}
 	if event.Range.Start.Index = g.nextIndex; g.hasEnded {

@@ -237,3 +237,19 @@ func TestFetchFromACompletedMoQTTrackReachesThePublisher(t *testing.T) {
 		assert.Less(t, time.Since(startTime), settleDelay)
 	})
 }
+
+func TestMoQTGroupWhoseFillIsResetIsIncomplete(t *testing.T) {
+	runOnMoQTTrack(t, makeAnswerWithLargest(5, 1), func(t *testing.T, m *moqtTrack) {
+		fill, err := m.publisher.OpenUniStream()
+		require.NoError(t, err)
+		_, err = fill.Write(new(moqt.FetchStream).AppendObjectPrefix(moqt.AppendFetchHeader(nil, m.upstream.Message.RequestID), &moqt.Object{Location: moqt.Location{Group: 5}}))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		fill.CancelWrite(0)
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 5, IsGroupEnd: true}, 2).Close())
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 6}, 0)
+		time.Sleep(time.Second)
+		m.viewer.openRequest(makeMoQTFetch("live/x", 5, 5))
+		m.viewer.waitForFetched("5/0 #0 ", "unknown up to group 5", "5/0 #2 5.2", "unknown up to group 5")
+	})
+}

@@ -144,7 +144,7 @@ func (m *movedTrack) connectPublisher(t *testing.T, origin *testRelay) (leave fu
 			m.sendFetched(request.Session, message.RequestID, int(filter.Start.Group)*m.groupSize, int(filter.End.Group+1)*m.groupSize)
 		}
 	}
-	p := dialMoQT(t, origin.GetClientAddress(), moqtclient.Options{Draft: m.draft, Setup: []moqt.Pair{{Type: moqt.OptionHopID, Number: 77}}, OnRequest: serveRequest})
+	p := dialMoQT(t, origin.GetClientAddress(), moqtclient.Options{Draft: m.draft, Setup: []moqt.Pair{movingHopID}, OnRequest: serveRequest})
 	if m.usesPublish {
 		message, first := m.makeAnswer(makeMoQTRequest(moqt.TypePublish, "x", "video"))
 		go m.sendObjects(ctx, p.openRequest(message).Request, first)

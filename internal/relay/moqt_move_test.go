@@ -1,6 +1,8 @@
 package relay_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,9 +11,12 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
+
+var movingHopID = moqt.Pair{Type: moqt.OptionHopID, Number: 77}
 
 // moqtMove has a viewer between two relays, and a session of one publisher at each. The first has accepted the subscription.
 type moqtMove struct {
@@ -22,10 +27,10 @@ type moqtMove struct {
 
 func runOnMoQTMove(t *testing.T, run func(t *testing.T, m *moqtMove)) {
 	virtualnet.RunTest(t, func(t *testing.T) {
-		relays, hopID := versionMixes["v2"].startRelays(t, "first", "edge", "next"), moqt.Pair{Type: moqt.OptionHopID, Number: 77}
+		relays := versionMixes["v2"].startRelays(t, "first", "edge", "next")
 		linkPath(t, relays...)
-		m := &moqtMove{moqtTrack: moqtTrack{edge: relays[1]}, watcher: relays[1].observeAll(), first: relays[0].connectMoQT(t, moqt.Draft18, hopID)}
-		m.viewer, m.publisher = relays[1].connectMoQT(t, moqt.Draft18), relays[2].connectMoQT(t, moqt.Draft18, hopID)
+		m := &moqtMove{moqtTrack: moqtTrack{edge: relays[1]}, watcher: relays[1].observeAll(), first: relays[0].connectMoQT(t, moqt.Draft18, movingHopID)}
+		m.viewer, m.publisher = relays[1].connectMoQT(t, moqt.Draft18), relays[2].connectMoQT(t, moqt.Draft18, movingHopID)
 		m.downstream = m.viewer.subscribeVideo("x", moqt.Parameters{})
 		m.first.publishNamespace("x")
 		m.first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
@@ -138,8 +143,11 @@ func TestMoQTGroupWhoseEndIsAssumedContinuesForALiteViewerAfterAMove(t *testing.
 		frames := m.edge.subscribeVideo("x")
 		require.NoError(t, m.first.writeSubgroup(moqt.Subgroup{}, 0).Close())
 		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 FIN")
+		waitUntilEqual(t, 1, func() int { return len(frames.getFrames()) })
+		time.Sleep(time.Second)
 		m.movePublisher(makeAnswerWithLargest(0, 0))
 		m.sendFill(t, makeMoQTObject(0, 0))
+		time.Sleep(time.Second)
 		m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
 		waitUntilEqual(t, 2, func() int { return len(frames.getFrames()) })
 	})
@@ -159,5 +167,62 @@ func TestMovedMoQTLogWithoutAFillKeepsItsIndices(t *testing.T) {
 		waitUntilEqual(t, []moqclient.Frame{{Payload: []byte("0.2")}}, frames.getFrames)
 		status := m.viewer.openRequest(makeMoQTRequest(moqt.TypeTrackStatus, "x", "video")).expectMessage(moqt.TypeRequestOK)
 		assert.Equal(t, &moqt.Location{Object: 2}, status.Parameters.Largest)
+	})
+}
+
+func TestOpenMoQTSubgroupOfAClosedSessionContinuesAfterAMove(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 #1 0.1")
+		m.publisher.publishNamespace("x")
+		m.upstream = m.publisher.acceptRequest(moqt.TypeSubscribe)
+		m.first.Close()
+		time.Sleep(time.Second)
+		m.upstream.sendMessage(makeAnswerWithLargest(0, 2))
+		m.sendFill(t, makeMoQTObject(0, 0), makeMoQTObject(0, 1), makeMoQTObject(0, 2))
+		m.viewer.waitForObjects("0/0 #2 0.2") // No FIN precedes it.
+	})
+}
+
+// The end of the last PUBLISH returns the name to the second session.
+func TestMoQTTrackCompletesAfterAMoveFromASessionThatStaysOpen(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		var last *moqtclient.SubgroupWriter
+		for index, session := range [...]*moqtPeer{m.publisher, m.edge.connectMoQT(t, moqt.Draft18, movingHopID)} {
+			m.upstream = session.openRequest(makeMoQTRequest(moqt.TypePublish, "x", "video"))
+			last = session.writeSubgroup(moqt.Subgroup{}, []uint64{0, 1, 2}[:index+2]...)
+			m.viewer.waitForObjects(fmt.Sprintf("0/0 #%d 0.%[1]d", index+1))
+		}
+		m.finishTrack(1)
+		time.Sleep(200 * time.Millisecond)
+		require.NoError(t, errors.Join(last.WriteObject(makeMoQTObject(0, 3)), last.Close()))
+		m.viewer.waitForObjects("0/0 #3 0.3", "0/0 FIN")
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+	})
+}
+
+func TestFirstGroupOfAMoQTLogDoesNotShowThatItsTrackHasOneSubgroup(t *testing.T) {
+	runOnMoQTTrack(t, makeAnswerWithLargest(0, 0), func(t *testing.T, m *moqtTrack) {
+		frames := m.edge.subscribeVideo("live/x")
+		m.sendFill(t, makeMoQTObject(0, 0))
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{ID: 1, IsGroupEnd: true}, 1).Close())
+		for _, header := range [...]moqt.Subgroup{{Group: 1}, {Group: 2}, {Group: 1, ID: 1}} {
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(t, m.publisher.writeSubgroup(header, header.ID).Close())
+		}
+		waitUntilEqual(t, 5, func() int { return len(frames.getFrames()) })
+	})
+}
+
+func TestLargestObjectThatNeitherMoQTLogHasIsReported(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		m.moveWithoutFill(makeAnswerWithLargest(0, 2))
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1).Close()) // It lags.
+		m.finishTrack(1)
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError)
 	})
 }

@@ -270,6 +270,7 @@ func (r *objectReader) closeReader(hasFIN bool) {
 	u.readers = slices.DeleteFunc(u.readers, func(other *objectReader) bool { return other == r })
 	switch {
 	case r.fetch != nil:
+		g.isAbandoned = g.isAbandoned || !hasFIN && r.hasObject
 		u.endFill()
 	case !hasFIN:
 		g.isAbandoned = true
