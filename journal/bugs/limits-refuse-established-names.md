@@ -9,10 +9,11 @@
 | A drain of 47 MiB of one credential's names restarted 5,200. | The credential had one session's burst of bytes. | That burst applies to new names. Moves have one of all that the credential may hold. | `TestMoveOfAllThatACredentialMayHoldDoesNotWait` |
 | A publisher that was killed and started again got HTTP 503. | Its dead session counted, and the limits on sessions checked no predecessor. | They check the credential's sessions, once for all concurrent arrivals. | `TestOnlyLiveSessionsCountAgainstALimitOnSessions` |
 
-Two first attempts failed their tests:
+Three first attempts failed:
 
 - The predecessor's live set is outside the new process's tree, so it arrives about 0.75 s after the table. A refusal for the share, and the review of provisional starts, now wait for it.
-- The check of 3 s outlasted the Go package's dial, which has 3 s too. After 1 s the session is accepted beyond the limit, and served or closed when the check ends.
+- The check of 3 s outlasted the Go package's dial, which has 3 s too.
+- A session that was accepted after 1 s but served only after the check kept a publisher that failed over from its next address, and its names ended for 1.4 s. A model tester found that. After 0.5 s the session is now served beyond the limit, and closed if the silent one answers after all.
 
 Suspending the share for a relay's first lease would have been simpler, but a tenant whose excess had been refused would then fill the table at each restart.
 

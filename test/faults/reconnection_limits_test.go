@@ -93,9 +93,14 @@ func TestOnlyLiveSessionsCountAgainstALimitOnSessions(t *testing.T) {
 			require.Less(t, time.Since(startTime), 4*time.Second)
 
 			path.setProperties(netem.Properties{Loss: 1})
+			startTime = time.Now()
 			successor := dialClient(t, url)
 			require.NoError(t, successor.Publish(nil, "live"))
-			recordWatch(t, successor, "").waitForCounts(t, eventCounts{1, 0}, 3*time.Second)
+			recorder := recordWatch(t, successor, "")
+			recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+			require.Less(t, time.Since(startTime), time.Second, "a publisher that fails over would miss its lease")
+			time.Sleep(maxEndDelay)
+			require.Equal(t, eventCounts{1, 0}, recorder.getCounts())
 		})
 	}
 }

@@ -161,10 +161,8 @@ func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 		delete(l.sessions, session)
 		l.sessionsByCredential.removeSession(session)
 	})
-	if refusal := l.confirmAccount(session); refusal != nil {
-		l.recordRefusal(session.GetRemoteAddress().String(), refusal.Reason, refusal)
-		session.Close(transport.CodeLimitExceeded, refusal.Error())
-		return
+	if session.Quota.IsExcess() {
+		go l.confirmAccount(session)
 	}
 	grant.ScheduleExpiry(session.Context(), func() { session.Close(transport.CodeUnauthorized, "the credentials have expired") })
 	select {

@@ -16,8 +16,8 @@ import (
 const (
 	// predecessorTimeout is the silence after which the Go package gives up a session. A shorter cut must end nothing.
 	predecessorTimeout = 3 * time.Second
-	// maxAdmissionDelay leaves most of the 3 s for which the Go package waits for the answer to its request.
-	maxAdmissionDelay = time.Second
+	// maxAdmissionDelay exceeds most round trips, and fits into the lease of a publisher whose relay has crashed.
+	maxAdmissionDelay = 500 * time.Millisecond
 	// maxPredecessorCount bounds the pings that one session can cause.
 	maxPredecessorCount = 64
 )
@@ -56,13 +56,13 @@ func (l *Listener) openAccount(credential, host string) (*quota.Session, *quota.
 	}
 }
 
-// confirmAccount closes the account of session if it still exceeds a limit on sessions after the check of its predecessors.
-func (l *Listener) confirmAccount(session *Session) *quota.Refusal {
-	if !session.Quota.IsExcess() {
-		return nil
-	}
+// confirmAccount closes session if it still exceeds a limit on sessions after the check of its predecessors. It is served meanwhile.
+func (l *Listener) confirmAccount(session *Session) {
 	<-l.checkCredentialSessions(session.Quota.GetCredential(), session.host)
-	return session.Quota.CloseIfExcess()
+	if refusal := session.Quota.CloseIfExcess(); refusal != nil {
+		l.recordRefusal(session.GetRemoteAddress().String(), refusal.Reason, refusal)
+		session.Close(transport.CodeLimitExceeded, refusal.Error())
+	}
 }
 
 // checkCredentialSessions starts closeDeadPredecessors for all sessions of credential, unless that is running.
