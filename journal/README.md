@@ -100,6 +100,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Revocation, strict tokens, and what other implementations refuse](access.md)
 - [Tokens, reports, the peer QUIC and browsers](access-and-health.md)
 - [Limits of clients](client-limits.md)
+- [Whom a relay sheds](shedding.md)
 - [Credentials for the admin server](admin-access.md)
 - [Starts and ends for backends](event-stream.md)
 - [Viewers, bytes and history](audience-and-history.md)

@@ -70,7 +70,7 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K88 | Open, not attempted | `TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime` (expected failure) |
 
 A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-600-relays.md), are new and open, without a test.
-So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md), which has one.
+[A late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md) is fixed.
 
 ### Frames and the Go client
 
@@ -188,16 +188,23 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | --- | --- | --- |
 | `protocols` 1 | Fixed | `TestFetchFromAStoppedMoQTTrackReachesThePublisher`; `stopped-track-subscription` and `stopped-track-fetch` pass |
 | `protocols` 2 | Fixed | `TestMoQTSubscriptionContinuesInAFurtherLogUnlessThatDiffers`; `foreign-failover-moqt-viewer` and `join-at-stop` pass |
-| `protocols` 3 | Open, not attempted | It needs a splice by object ID in the cursor and in each kind of viewer. Four expected failures: see the known issues. |
+| `protocols` 3 | Fixed | `TestMovesOfAMoQTPublisherLoseNoObjectSilently` and internal/relay/moqt_move_test.go; the four `move-*` cases pass. [Entry](bugs/moqt-move-spliced-by-arrival.md) |
 | `protocols` 4 | Fixed | `TestMoQTObjectThatReopensItsGroupReachesALiteViewer`, `TestMoQTObjectAfterTheFINOfItsGroupIsReportedToALiteViewer`; `late-subgroup` passes |
 | `protocols` 5 | Fixed | `TestMoveOfAPublisherContinuesItsSubscriptions`; `fetch-after-move` and `hls-video-after-move` pass |
 | `protocols` 7 | Fixed | For 05 and 06: `TestFrameThatHasLostItsTimestampGetsTheRelaysTime`; `timestamps-after-failover` passes |
 | `protocols` 8, `reports` 9 | Fixed | `TestSmallPacketOfAnUnknownConnectionGetsAShorterStatelessReset`; `reset-after-restart` and `stateless_reset_small_packets` pass |
-| `protocols` 9, `moqt_track_status_largest` | Fixed | `TestFirstMoQTViewerLearnsTheLargestObject`, `TestIdleMoQTTrackWithoutAFillIsNotEmpty`; both cases pass. Without a fill, the object ID is understated. |
+| `protocols` 9, `moqt_track_status_largest` | Fixed | Also without a fill: `TestFirstMoQTViewerLearnsTheLargestObjectWithoutAFill`; both cases pass |
 | `protocols` 10, four of five cases | Fixed | `TestMoQTInputAfterTheAssumedEndOfItsGroup`, `TestLiteFetchOfAMoQTGroupWithoutItsStartIsReset`, `TestMoQTFetchReachesDistantGroupsOfALitePublisher`, `TestFetchFromATrackWithoutGroupsIsAnswered`; their cases pass |
-| `protocols` 10, `fetch-completed-track` | Open, not attempted | The answer is "unknown", which is no false statement. `TestFetchFromACompletedMoQTTrackReachesThePublisher` |
+| `protocols` 10, `fetch-completed-track` | Fixed | `TestFetchFromACompletedMoQTTrackReachesThePublisher`; the case passes. [Entry](bugs/moqt-false-statements-of-the-newest-group.md) |
 | `protocols` 11, `moqt_subgroup_reset_spreads` | Fixed | For subgroup IDs below 60: `TestResetOfAMoQTSubgroupLeavesTheOthersCompleteAndItsIDsUnknown`; both cases pass |
-| `reports` 6 | Fixed | The same test; `moqt_fetch_after_subgroup_reset` passes. The newest group is still affected. |
+| `reports` 6 | Fixed | Also the newest group and a reset fill: `TestFetchOfAnOpenMoQTGroupMarksTheIDsOfALaggingSubgroup`, `TestMoQTGroupWhoseFillIsResetIsIncomplete` |
+| `moqt_end_of_track`, `moqt_mandatory_property`, `session_rule_violations`, `lite_update_earlier_start` | Fixed | internal/relay/moqt_rules_test.go, `TestSecondSetupClosesALiteSession`, `TestUpdateToAnEarlierStartIsAnsweredWithADrop`; the four cases pass. [Entry](bugs/mandatory-rules-of-moqt.md) |
+| `moqt_max_cache_duration` | Fixed, but for an open newest group | `TestExpiredMoQTObjectIsFetchedAgain`; the case passes |
+| `reports`, by reading: a track's delivery timeouts, PATH and AUTHORITY over WebTransport | Fixed | `TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer`, `TestURIOptionClosesAMoQTSessionOverWebTransport` |
+| `reports`, by reading: Timed-Out ranges, Publisher Ordered, each PATH_CHALLENGE | Open, not attempted | No test |
+| `moqt_publisher_priority` | Open, optional (a SHOULD) | The case fails |
+| The echo that overtakes an end | No fix is possible (argument not yet checked by anyone else) | [Two histories](moqt.md#two-bugs-that-stay-open); the expected failure stays |
+| `protocols`, the manual's `export hls` | Fixed | It lacked `--broadcast`. The three commands ran through an origin's drain with a publisher of 06 and of draft 22: 566 frames each, no gap. |
 | `moqt_lower_group_id` | Fixed | In part. Reported from 2 s after the publisher's answer on, never delivered: `TestMoQTGroupBelowTheFirstIsReported`; the case passes |
 
 ### Drains and tests
@@ -214,20 +221,96 @@ So is [a late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md
 | K115 | Not reproduced | `TestRefusedReplacementWithdraws…` passed 20 of 20 in virtual time. |
 | K116 | Open | Fixed: stalls are subtracted (`TestStallsAreSubtractedFromAnIntervalAndDoNotRestartIt`), and `TestStarvedRelayKeeps…` has no skip. Not attempted: `TestFleet` checks no false end in CI. The simulation's mixed tests still skip without the tag `release`, which CI sets. |
 
+### Large meshes and overload
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| L3, K7 (false ends of 1,000 relays) | Fixed | A starved event loop changes its processor. `production-1000` had no false end, stale name or reappearance with four new seeds, two each on `tiered` and `regional`; 3.4 to 10.1 million starts were late. `TestLoopIsStarvedOnlyWhileItIsOverdueAndWaitsForAProcessor`; [the runs](processor-migration.md). `dense` was not run, and stays open. |
+| K2, `review` A3 | Open, much rarer | A late relay holds the starts of a contested backlog. Three new seeds pass on 32 idle cores, where 175739a4 had 381,150 and 1,982 false ends. A first run on untouched memory had 1,374, and one on a slower machine 2,721. `TestLateClaimOfABacklogEndsNoName`; expected failure `TestNameThatStartsBeforeItsBacklogShowsRestartsInTime`; [the entry](held-starts.md). |
+| L4, K14 | Not reproduced (false ends); stale names open | `uneven-storm --cpu-load 64` on 32 cores: no false end in five runs, nor in two of 175739a4. One run had 75 stale names, probably by a stall of the lab's observers, and one name that restarted twice; neither is traced. [The runs](processor-migration.md#results). |
+| False ends in the cold table with 2 million subscriptions | Fixed in the lab; to be confirmed on 16 hosts | The lab dated publishers before it dialed them. 30 relays: 3,908 false ends, then 0. `TestPreloadIssuesDedicatedPublishersAtTheRateOfItsDials`; [the entry](bugs/lab-dates-publishers-before-their-dial.md). A model reviewer who had not written the change found it as strict. |
+| Late standby after two takeovers | Fixed | `TestTakeoverDoesNotHideTheStartOfAStandbyAtItsTimeout`; the tester's script was not kept. |
+| K10 | Not reproduced | One run of `TestFleet -relays 60 -names 10000 -strict` on three exclusive cores passed, with no restart at 30 watchers. |
+| K11, K16 | Open | Not run. K11 has no reproduction, and K16 needs 256 cores. |
+| Stale names with 85 relays per core | Fixed | [The journal](ends-on-a-saturated-host.md): none in 5 of 5 runs of long names on 170 relays. `TestPauseBeforeAPartitionExpiresNeedsASaturatedHost`, `TestSaturationMeterLimitsItsReadings`. `TestLateStampLeavesTheLeadOfALostOrigin` is deleted: a lead would shorten the recovery from a cut of 2 s (someone else should check that argument). |
+| `overload` 1 to 3 | Fixed | Each case passed its runs at its own size (2, 1 and 2 runs). |
+| Stale names in an upgrade with 75 relays per core; L2, K13 | Open | The final build had 0 and 1 (5 ms late); version 0.4 passed one of two runs. The busiest origin's input waits for its CPU share. L2's and K13's own traces were not run. No expected-failure test. |
+| `review` C: client loops' lateness | Fixed | `TestLateClientLoopDeliversTheEndOfALostOriginInTime` |
+| `review` C: datagrams before timers | Fixed | `TestStarvedLoopStopsReadingAtItsSecondStall`. Input still precedes timers for up to two turns on a processor, since it holds the stamps. |
+| `review` C: `SetGCPercent` under the mutex | Changed | It runs in a goroutine. No test shows the wait. |
+| New: `relaymesh events` restarts an ended name beside a starved relay | Fixed | `TestHeartbeatOfAStarvedRelayPrecedesTheChangesThatItOvertakes`, `TestSnapshotWaitsForTheTableAndForOverdueEnds`; none in two soaks with 300 busy loops |
+| K3 (starved soak) | No fix is possible below the stated share (argument unchecked) | [The shares](ends-on-a-saturated-host.md#the-share-that-a-relay-needs): no stale name from 1.3% of a core, 48 to 104 at 0.3%, where a relay runs every 1.2 s. |
+| K5 | Not reproduced | No reappearance at a relay or `Watch` in 9 starved soaks of 80 s |
+| L6 (`k3-resume-stale`) | Open, near a physical bound | 3 of 10 runs pass. The ends take 7 to 10 ms of CPU time, and the relay gets two turns of at most 4 ms. No expected-failure test of its own. |
+| K15 | Open, near a physical bound | `TestStarvedRelayEndsManyNamesInTime` passes 4 of 6. 20,000 ends need 1.3 to 2 s at that share, and a lease with its lead leaves 1.2 s. |
+
+### Tenants and limits
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `limits` 1 | Fixed | [Record](bugs/watchers-stall-the-core.md); `TestChangesTouchNoWatcherBeforeItsTurn` |
+| `limits` 3 | Fixed | [Record](bugs/many-publishers-per-name.md); `TestWorkPerPublisherIsLinearInItsSiblings` |
+| `limits` 4 | Fixed | [Record](bugs/tombstones-exceed-memory.md); `TestChurnLosesOnlyTheTombstonesOfItsOriginAtTheMemoryLimit` |
+| `limits` 5 | Fixed | [Record](bugs/publisher-herd-input-queue.md); `TestShortInputWaitsForLittleOfAHerd` |
+| K66, K68 | Fixed | [Record](bugs/dialers-share-budgets.md), with three unit tests. No run against a relay process. |
+| K67 | Not reproduced | After the fix of `limits` 1: 10,000 requests that exclude the transit relay of 100,000 names, for 10 s, one run. No false end; the other tenant's starts took at most 0.2 s. |
+| New: a name that restarts in a loop delays all starts | Fixed | [Record](bugs/restart-loop-gates-all-starts.md) |
+| New: 1.5 million names expire in one round | Fixed | [Record](bugs/large-expiry-in-one-round.md) |
+| `protocols` 6 | Fixed | `sparse-object-ids` passes; internal/relay/moqt_memory_test.go; [entry](bugs/sparse-object-ids.md) |
+| `limits` 2 | Fixed | `large-frames-from-peer` passes; `TestLargeFramesWaitForMemoryAndSpareAnotherTenant`; [entry](bugs/large-frames-from-a-peer.md), [whom to shed](bugs/shedding-closes-the-most-sessions.md) |
+| `limits` 8 | Fixed | `reroute-to-full-origin` passes; `TestEstablishedSubscriptionIsReroutedThroughAFullRelay`; [entry](bugs/reroute-to-a-full-relay.md) |
+| `limits`, lead: requests for unknown logs | Fixed | `TestCredentialNamesALimitedNumberOfUnknownLogsPerTrack`; [entry](bugs/unknown-logs-and-offers.md) |
+| `limits`, lead: `enforceMemoryLimit` is quadratic | Fixed | One pass over sorted tenants; `TestRecordsThatAReaderAwaitsEvictNoOtherTenants` tests the new rule, not its cost |
+| `limits`, lead: a plain publisher's newest group (O14) | Open | `TestLateViewerGetsTheEvictedNewestGroupOfALivePlainTrack`. moq-lite-04 has no FETCH, and a second SUBSCRIBE may start another producer. Not tried. Another tenant's load no longer evicts a tenant below its share. |
+| New: a publisher with many large frames restarts its names in a loop | Fixed, but for MoQT | `TestLargeFramesWaitForMemoryAndSpareAnotherTenant`; [entry](bugs/fast-publisher-restarts-in-a-loop.md) |
+| `limits` 6, 7, 10, 11; two drains within a lease | Fixed | [The entry](bugs/limits-refuse-established-names.md) has the tests. The four cases and `two-moves-with-a-standby` pass. |
+| New: refused names displace accepted ones in a move | Fixed | `TestRefusedNamesDisplaceNoAcceptedOneInAMove`; `refused-names` passes |
+| New: a drain fails `Watch` calls within their limit | Fixed | `TestWatchCallsAtTheirLimitSurviveAMove` |
+| New: blocked `Watch` handlers stop a client | Fixed for 30 handlers | `TestBlockedWatchHandlersDelayNoOtherWatch`; `stalled-watch` passes |
+| New: `Watch` has a reappearance at a drain, and a restart by a returning standby | Fixed | Two tests in client/lease_test.go; `watch-reappearance-at-a-drain` and `watch-restart-of-a-returning-standby` pass |
+| New: `Shutdown` fails for a crashed relay's subscription | Open | `TestShutdownSucceedsAfterAViewerHasLeftItsCrashedRelay`; [the option that was rejected](bugs/shutdown-fails-for-a-crashed-relay.md) |
+| New: `events` ends live names behind a backlog | Fixed | `TestSeveralStreamsOutputEachChangeOnce`; `events-during-drains` passes 4 of 4 |
+| New: `events` is late for 200,000 ends | Open, 3 s late instead of 10 | [The runs](bugs/events-behind-a-backlog.md) |
+| New: a failed reload hides a reverted source; a rollback forgets an upgrade; a pipe blocks reloads; lists of routes exhaust memory | Fixed | A test each: [source](bugs/failed-reload-hides-a-reverted-source.md), [rollback](bugs/rollback-forgets-a-continued-upgrade.md), [pipe](bugs/access-log-pipe-blocks-reloads.md), [routes](bugs/route-list-exhausts-memory.md) |
+
+### Herds and rollouts
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| K17, Go clients | Fixed | `TestDrainAsksFurtherClientsOnlyAsMovesFinish`, `TestDrainServesClientsWhoseNextRelayIsBusy`; `TestWatchersThatMoveTogetherSeeNoRestart` passes on 8 cores (72,393 and 93,680 ends before) |
+| Lead of `limits`: a drain of two publishers of 200,000 names | Fixed | `TestLargeTableWaitsForTheRelayAndItsEndsDoNot`; 0 false ends instead of all 400,000 |
+| A move of a Go client with over 341 `Watch` calls | Fixed | `TestDrainRestartsNoNameOfHundredsOfWatches` is an ordinary test now |
+| One name's return to a lost origin ends a slow Watch's other names | Fixed | `TestSlowWatchThatMovesWithItsPublisherRestartsNoName` |
+| A Watch moves in the gap of a takeover | Fixed | `TestWatchThatMovesInTheGapOfATakeoverStartsOnlyTheWinner` |
+| A name reaches a Watch's next relay over 3 s late | Fixed | `TestWatchKeepsADrainingRelayForANameThatReachesTheNextOneLate` |
+| A move overtakes its first claim | Fixed | `TestMoveThatOvertakesItsFirstClaimEndsNothing` |
+
+### Borders
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `versions` 1, 3, 4 | Fixed | `TestRoutesThroughAnExternalRelayFollowTheMesh`, `TestRerouteBeforeAnExternalRelayEndsNothingForItsSubscribers`; the three cases pass. [Entry](bugs/lost-route-hides-a-working-one.md) |
+| `versions` 2 | Fixed, but for a variant | The two cases `obsolete hop list` of that test; `obsolete-hop-list` passes. Open if the only route names another external relay. [Entry](bugs/obsolete-hop-list.md) |
+| `versions` 5 | Fixed | The two cases `hop limit` of that test; `hop-limit-behind-moq-relay` passes. [Entry](bugs/hop-limit-behind-an-external-relay.md) |
+| `versions` 6 | Fixed | `TestStandbyAtABorderWithoutTransitStartsBehindAnExternalRelay`, `TestBorderWithoutTransitAnnouncesAndServesItsStandby`; `standby-at-no-transit-border` passes. [Entry](bugs/standby-at-a-border-without-transit.md) |
+| `versions`, lead of untraced false ends | Fixed, for the one that was repeated | `TestTableQueryAwaitsItsLastNameAlthoughAnotherHasAQueryOfItsOwn`. `random-faults` with 4 external relays had 5 false ends before and none after (one run each). [Entry](bugs/table-query-closes-before-its-last-name.md) |
+| `versions`, lead of a v1 relay under a listed name | Open | `TestRelayOfV1ReplacesAnExternalRelayUnderItsName`. Nothing was tried. docs/external-relays.md says to remove the name first. |
+| The late foreign successor | Fixed | `TestForeignSuccessorStartsInTimeOnALongPath` is an ordinary test again: 2.7 s instead of 5.1 s. |
+| K20, behind two external relays | Mostly fixed | `TestRefusalByAFurtherExternalRelayDoesNotProlongAVanishedPublisher`, `TestProbeThatReachesAnotherPublisherDoesNotProlongAVanishedOne`. 3 of 50,000 schedules remain, with faults of the external relays. [Entry](bugs/probe-answered-by-another.md) |
+| K20, a busy `moq-relay` | Open | `TestVanishedPublisherEndsInTimeAtAnExternalRelayThatExceedsItsIdleTimeout`. Not tried: it needs permanent probes, which `moq-relay` logs. |
+| K32 | Open | `TestRecordedSchedulesOfKnownIssues/foreign-generations-11120`. Its late gap (`foreign-restart-11577`) is fixed. |
+| K19, K37, K87 | Open | Their expected failures are unchanged. Nothing was tried. |
+| K109, the family `external` | Fixed | It judges false ends and missing names unless the last 8 s have two faults. [Entry](border-announcements.md). Nobody else has checked the new window. |
+
 ### The others
 
 | Reference | Outcome | Evidence |
 | --- | --- | --- |
-| `versions` 1 to 5 | Open, not attempted | `TestRoutesThroughAnExternalRelayFollowTheMesh` |
-| `limits` 6 | Open, not attempted | `TestNameWithAStandbyMovesInAFullTable` |
-| `moqt_end_of_track`, `moqt_max_cache_duration`, `moqt_mandatory_property`, `session_rule_violations` | Open, not attempted | Expected failures in internal/relay/moqt_known_issues_test.go |
-| K15, K19, K32, K37, K45, K62, K70, K71, K84, K87, K95 | Open, not attempted | The expected failures of the known issues |
+| K45, K62, K70, K71, K84, K95 | Open, not attempted | The expected failures of the known issues |
 | `review` C: bulk work and media precede urgent output; forced collections | Fixed | `TestUrgentOutputPrecedesABacklogInEverySecondRound`, `TestUrgentOutputLeavesBeforeALaterHandlerRuns`, `TestStarvedRelayReleasesMemoryOnlyAfterItsRecovery` |
-| `review` C: datagrams before timers, the mutex, the client loops' lateness, pongs behind a backlog, `SetGCPercent` | Open, not attempted | No expected-failure test yet |
+| `review` C: the mutex | Open, not attempted | No expected-failure test yet |
 | New: a round of bulk work delays the ends of a partition | Fixed | `TestRoundsAreShortBeforeAPartitionExpires`, `TestBulkWorkBeforeAPartitionExpiresDelaysNoEnd` |
-| New: stale names with 85 relays per core (a regression of the new pause) | Open after several attempts | `TestLateStampLeavesTheLeadOfALostOrigin`. The old pause is not restored, since it made starts late in every uneven storm at the planned size. |
-| `versions` 6; `protocols` 6; `limits` 1 to 5, 7, 8, 10, 11; the other mismatches of `reports`; `review` A3; L2 to L4, L6 | Open, not attempted | No expected-failure test yet |
-| K2 to K7, K10, K11, K13, K14, K16 to K18, K20 to K22, K34, K38 to K42, K48, K50 to K52, K54, K56, K58 to K61, K64, K66 to K68, K76, K79 to K83, K85, K96, K98, K100 to K109 | Open, not attempted | No expected-failure test yet |
+| K4, K21, K22, K34, K38 to K42, K48, K50 to K52, K54, K56, K58 to K61, K64, K79 to K81, K83, K85, K96, K98, K100 to K108 | Open, not attempted | No expected-failure test yet |
 
 ## The bugs of 0.3 (7e914c8)
 
