@@ -43,7 +43,7 @@ In its final form, 4,000 schedules have no violation. 41 of 50,000 new schedules
 | --- | --- |
 | 32 | A name with several publishers is missing for 3.1 to 5.9 s. In 27 of them one publisher has left silently. |
 | 5 | Such a name restarts twice. |
-| 1 | A name that its foreign publisher has started again ends. It was not traced. |
+| 1 | Two borders count the restarts of a foreign name differently, which causes a second one. |
 | 3 | A foreign publisher is shown for 5.0 to 5.6 s after it has left, while external relays on its route are paused, cut or killed. |
 
 With 40,000 exported names and no traffic, a link's review takes 54 to 63 ms of CPU time a second, against 43 to 52 ms before. With 400 names both take 0.5 to 0.9 ms. Those are three alternating runs on a busy host.

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -242,5 +244,20 @@ func TestExternalSessionIsReplacedRefusedAndRevoked(t *testing.T) {
 		require.NoError(t, r.Reload(r.settings))
 		waitForClose(t, second.session.Context(), transport.CodeClosed)
 		waitUntilEqual(t, admin.Peer{}, func() admin.Peer { return r.getPeer("external") })
+	})
+}
+
+// A session of v1 does not show which implementation has dialed it.
+func TestRelayOfV1ReplacesAnExternalRelayUnderItsName(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r, successor := startRelayWithExternalPeer(t), startRelay(t, "external", withProtocol(config.ProtocolV1))
+		successor.dialPeers(r)
+		r.publishNames("label", "x")
+		time.Sleep(10 * time.Second)
+		var violation error
+		if successor.getRoute("x").Selected == nil {
+			violation = errors.New("the relay has no route of x after 10 s")
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }
