@@ -232,7 +232,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | Late standby after two takeovers | Fixed | `TestTakeoverDoesNotHideTheStartOfAStandbyAtItsTimeout`; the tester's script was not kept. |
 | K10 | Not reproduced | One run of `TestFleet -relays 60 -names 10000 -strict` on three exclusive cores passed, with no restart at 30 watchers. |
 | K11, K16 | Open | Not run. K11 has no reproduction, and K16 needs 256 cores. |
-| Stale names with 85 relays per core | Fixed | [The journal](ends-on-a-saturated-host.md): none in 5 of 5 runs of long names on 170 relays. `TestPauseBeforeAPartitionExpiresNeedsASaturatedHost`, `TestSaturationMeterLimitsItsReadings`. `TestLateStampLeavesTheLeadOfALostOrigin` is deleted: a lead would shorten the recovery from a cut of 2 s (someone else should check that argument). |
+| Stale names with 85 relays per core | Fixed | [The journal](ends-on-a-saturated-host.md): none in 5 of 5 runs of long names on 170 relays. `TestPauseBeforeAPartitionExpiresNeedsASaturatedHost`, `TestSaturationMeterLimitsItsReadings`. `TestLateStampLeavesTheLeadOfALostOrigin` stays an expected failure: a lead would shorten the recovery from a cut of 2 s, but a model reviewer found no test as strict in its place. |
 | `overload` 1 to 3 | Fixed | Each case passed its runs at its own size (2, 1 and 2 runs). |
 | Stale names in an upgrade with 75 relays per core; L2, K13 | Open | The final build had 0 and 1 (5 ms late); version 0.4 passed one of two runs. The busiest origin's input waits for its CPU share. L2's and K13's own traces were not run. No expected-failure test. |
 | `review` C: client loops' lateness | Fixed | `TestLateClientLoopDeliversTheEndOfALostOriginInTime` |

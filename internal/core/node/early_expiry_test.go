@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // runLateTicks runs every relay only once per tick, delay after that is due.
@@ -166,4 +168,26 @@ func TestExpiryLagCoversAnOverdueTickAndTheRenewalAfterAPause(t *testing.T) {
 	require.Greater(t, r.GetExpiryLag(), pauseDuration)
 	m.AdvanceTime(timing.Tick)
 	require.Zero(t, r.GetExpiryLag())
+}
+
+// The last stamp arrives after the cut, so timing.OriginTimeout outlasts the lease. On a saturated host the ends are then late.
+func TestLateStampLeavesTheLeadOfALostOrigin(t *testing.T) {
+	const lateness = 200 * time.Millisecond
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	origin.Publish(nodetest.GenerateNames(0, 5000)...)
+	origin.Publish("lost")
+	runLateTicks(m, lateness, time.Second)
+	origin.GetEndpoint(edge).Delay = 1250 * time.Millisecond
+	runLateTicks(m, lateness, 3*time.Second)
+	origin.GetEndpoint(edge).Disconnect()
+	runLateTicks(m, lateness, 2*timing.Tick)
+	publication := edge.FindAnnounced("lost")
+	require.NotNil(t, publication)
+	require.Zero(t, edge.Announcer.GetStatistics().FaultEndCount)
+	var violation error
+	if lead := publication.GetHeardAt() + timing.Lease - publication.GetLeaseExpiry(); lead < timing.Tick {
+		violation = fmt.Errorf("an overloaded relay has a lead of %v for the ends of a partition, expected at least %v", lead, timing.Tick)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
