@@ -50,3 +50,16 @@ Version 0.4 resets that stream at once and never reads it, so each side works wi
 The wait precedes the handover of routes, so a client that holds a drain for 24 s takes nothing from the publishers that stay.
 
 The cost is time: a drain lasts as long as its slowest move, and up to 28 s if a Go client's only other relay stays full.
+
+### Clients that report nothing
+
+`go run ./bench edge reconnection --cores 8` has 50,000 plain clients, which got 13,700 GOAWAYs a second. The destination needed 2 ms for each, with the refusals.
+All but browsers are now asked at one per 2.5 ms and core of the draining relay, which assumes that the next relays together are as large. Browsers ignore GOAWAY, so pacing them would only prolong a drain.
+
+| Build, on 32 cores | Runs | All have moved after | Failed dials | Restarts at watchers | CPU of the destination |
+| --- | --- | --- | --- | --- | --- |
+| Before both changes, beside one other busy process | 1 | 22 s | 93,132 | 355,474 | 104 s |
+| Publishers first, without a rate | 1 | Failed: a session was reset, with 8,192 unfinished handshakes at the destination | | | |
+| **With the rate** | 2 | 15.7 and 15.8 s | 0 | 0 | 62 and 63 s |
+
+The rate also applies if the clients have nowhere to go, so 6,000 of them prolong the drain of a relay of one core to about 15 s.

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 // The Go package keeps the stream of its GOAWAY open until its move is over. A drain therefore knows which clients are
@@ -19,6 +22,8 @@ const (
 	namesPerMove   = 128
 	// maxMoveWeight leaves room for other clients beside a large publisher, which paces its own names.
 	maxMoveWeight = moveWindowSize / 4
+	// moveCost is the CPU time of a client at its next relay. It paces the clients that do not report their moves.
+	moveCost = 2500 * time.Microsecond
 	// maxGoawayDelay leaves the last client of a full window the rest of maxProlongedDuration.
 	maxGoawayDelay = 20 * time.Second
 )
@@ -26,11 +31,15 @@ const (
 // moveWindow limits and counts the unfinished moves of one drain.
 type moveWindow struct {
 	capacity *semaphore.Weighted
-	// awaitedCount has the moves that have waited for capacity, or whose clients have reached another relay.
+	// starts assumes that the next relays together have the cores of this one.
+	starts *rate.Limiter
+	// awaitedCount has the moves that have had to wait, or whose clients have reached another relay.
 	awaitedCount atomic.Int64
 }
 
-func newMoveWindow() *moveWindow { return &moveWindow{capacity: semaphore.NewWeighted(moveWindowSize)} }
+func newMoveWindow(coreCount int) *moveWindow {
+	return &moveWindow{capacity: semaphore.NewWeighted(moveWindowSize), starts: rate.NewLimiter(rate.Every(moveCost/time.Duration(coreCount)), moveWindowSize)}
+}
 
 // runMove calls sendGoaway once the window has room, or ctx is done. It returns at the end of the resulting stream.
 func (w *moveWindow) runMove(ctx context.Context, nameCount int, sendGoaway func() (reply io.Reader)) {
@@ -40,6 +49,10 @@ func (w *moveWindow) runMove(ctx context.Context, nameCount int, sendGoaway func
 		w.awaitedCount.Add(1)
 	})
 	defer func() { w.awaitedCount.Add(-awaitedCount) }()
+	if delay := w.starts.Reserve().Delay(); delay > 0 {
+		markAwaited()
+		wait.Sleep(ctx, delay)
+	}
 	hasCapacity := w.capacity.TryAcquire(weight)
 	if !hasCapacity {
 		markAwaited()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,7 @@ func (r *Relay) selectDestinationsLocked() []control.Destination {
 }
 
 // sendGoaways spreads the departures of clients. Publishers leave first, in the first half of clientTimeout. The others
-// have until half a clientTimeout before the end of moveDuration. The resulting window can delay those of the Go package.
+// have until half a clientTimeout before the end of moveDuration. The resulting window can delay all but browsers.
 func (r *Relay) sendGoaways(clients []*client, clientTimeout, moveDuration time.Duration) *moveWindow {
 	var publishers, others []*client
 	r.lockAndAdvance()
@@ -58,7 +59,7 @@ func (r *Relay) sendGoaways(clients []*client, clientTimeout, moveDuration time.
 		}
 	}
 	r.unlockAndRun()
-	schedule := &goawaySchedule{moves: newMoveWindow(), deadline: time.Now(), deadlineStep: maxGoawayDelay / time.Duration(len(clients)+1)}
+	schedule := &goawaySchedule{moves: newMoveWindow(runtime.GOMAXPROCS(0)), deadline: time.Now(), deadlineStep: maxGoawayDelay / time.Duration(len(clients)+1)}
 	if clientTimeout == 0 {
 		moveDuration, schedule.deadlineStep = 0, 0
 	}
@@ -86,9 +87,9 @@ func (s *goawaySchedule) addClients(clients []*client, delay, window time.Durati
 	}
 }
 
-// requestMove passes only the Go package through moves, since no other client says when it has finished.
+// requestMove does not pace what may be a browser. Those ignore GOAWAY, so they would only prolong the drain.
 func (c *client) requestMove(moves *moveWindow, deadline time.Time, steeredCount *atomic.Uint32) {
-	if !c.usesRecords() {
+	if !c.usesRecords() && (c.conn == nil || c.listenerSession.IsWebTransport) {
 		c.sendGoaway(steeredCount)
 		return
 	}
