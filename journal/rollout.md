@@ -114,3 +114,21 @@ If those were fewer than 200, it exited, and all others lost their sessions. Unt
 | The clients' cores are saturated. | Early exit; 21,930 ends | The source was still running after 23 s; 21,490 ends |
 
 Each figure is one run. `TestDrainWaitsForAHerdOfGoClientsThatShowsLate` has the mechanism in virtual time.
+
+## Rollouts to version 0.5
+
+The question for one machine of 32 cores without other work: does a default rollout of 600 relays from 0.4, or from 0.3, still give wrong answers, and at which build?
+
+Each row is one run of `scripts/lab-rollout` without the way back, with default batches. Other tenants took up to 19% of that machine's CPU time.
+
+| From | False ends, stale names | Restarts | Reappearances | Late starts | Lost, repeated frames |
+| --- | --- | --- | --- | --- | --- |
+| 0.4, seed 1. The storms fell into the wait for the dead edge. | 0 | 0 | 0 | 91,690, until 18 s. The listed ones are those of a restarted edge's table, after 3.0 to 3.1 s. | 0, 0 |
+| 0.4, seed 2. It passed. | 0 | 64, not traced | 0 | 0 | 0, 0 |
+| This version with v1, seed 2, with storms during batches of edges | 0 | 0 | 0 | 46, after up to 3.4 s | 0, 0 |
+| 0.3, seed 2, with storms during batches of edges | 0 | 24.7 million, all of moves beside 0.3 | 2,135, **all at relays that still ran 0.3** | 10.3 million, after up to 12.8 s | 0, 0. 19 calls of `Subscribe` failed, which was not traced. |
+
+A relay of 0.3 takes the claim of a move for a takeover, and ends and starts the name in one step, even if its publisher's end is on the way.
+
+With 36 relays and 8,000 names, 0.4 passed up and back. 0.3 had 20 reappearances, and 540 repeated frames at viewers that left a relay of 0.3 together with their publisher.
+A second run of its way up recorded whether such frames have `MayBeRepeated`, but had none, and neither had the 600.
