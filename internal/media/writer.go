@@ -59,6 +59,8 @@ type Writer struct {
 	// resumptionTime is when the ended log last got another origin or session, or 0.
 	resumptionTime timing.Time
 	sentAfterEnd   RangeSet
+	// moveEnd is until when viewers may resume the log at its latest origin or session, or 0 if it has had no other.
+	moveEnd timing.Time
 }
 
 // AppendObject adds object to the open group, or starts the next group with it. It fails after End, and above MaxObjectBytes.
@@ -188,6 +190,7 @@ func (w *Writer) expectSubscriber() {
 }
 
 func (w *Writer) handleNewPublication() {
+	w.moveEnd = w.replica.node.now + Retention
 	if w.replica.publications, w.offeredTo = w.source.publications, nil; w.replica.hasEnded() {
 		w.resumptionTime = w.replica.node.now
 	}
@@ -226,7 +229,15 @@ func (w *Writer) handleEviction(record Record) {
 
 // handleLoss is called with ranges that a subscriber has requested in vain.
 func (w *Writer) handleLoss(lost RangeSet) {
-	w.hasLostObject = w.hasLostObject || len(lost.Intersect(w.discarded)) > 0
+	w.hasLostObject = w.hasLostObject || len(lost.Intersect(w.discarded)) > 0 || w.isLostInMove(lost)
+}
+
+// isLostInMove reports whether the next origin lacks records that a limit has evicted. The previous one may have
+// taken them, but its viewers give them up with this answer. See hasLostOrderedRecord for an ordered log.
+func (w *Writer) isLostInMove(lost RangeSet) bool {
+	r := w.replica
+	trimmed := Range{Position{Group: r.header.FirstGroup}, r.trimmedEnd}
+	return r.node.now < w.moveEnd && r.node.now-r.trimTime < Retention && !r.header.Properties.IsOrdered && !trimmed.IsEmpty() && lost.Overlaps(trimmed)
 }
 
 // hasLostOrderedRecord reports whether a reader that skips nothing has requested an evicted record of an ordered log.

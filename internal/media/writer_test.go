@@ -120,3 +120,23 @@ func TestEmptyObjectsCountAsABacklog(t *testing.T) {
 	p.runUntilIdle()
 	require.Zero(t, p.publisher.GetUnsentBytes())
 }
+
+// The first origin has taken the objects, so they are not unsent when the limit evicts them.
+func TestWriterFailsIfItsNextOriginRequestsWhatALimitHasEvicted(t *testing.T) {
+	for maxLogBytes, expected := range map[int]Result{10_000: ResultMissing, 100_000: ResultComplete} {
+		p := newTestPath(t, ViewerConfig{})
+		p.publisher.node.config.MaxLogBytes, p.peerLink.remote.holdsRecords = maxLogBytes, true
+		p.publisher.writeGroups(20, 1000)
+		next, firstLink := p.addRelay(), p.publisher.link
+		p.publisher.moveTo(next, 2)
+		p.viewer.SetAnnouncedAs(p.publisher.publication, 1)
+		p.edge.routeThrough(next)
+		p.advanceTime(RetryInterval)
+		firstLink.closeLink(false)
+		p.peerLink.closeLink(false)
+		p.publisher.End(EndCompleted, 0)
+		p.advanceTime(maxAcknowledgementDelay + RetryInterval)
+		require.Equal(t, []Result{expected}, p.viewer.getReception().results)
+		require.Equal(t, expected, p.publisher.GetResult())
+	}
+}
