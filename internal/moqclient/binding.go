@@ -24,6 +24,7 @@ func (l *mediaLink) handleBinding(message mediawire.Binding) {
 	requests := l.requestedBindings[name]
 	for ; len(requests) > 0 && requests[0].activeNumber <= message.ActiveNumber; requests = requests[1:] {
 		requested, requests[0] = requests[0], bindingRequest{}
+		l.bindingRequestCount--
 	}
 	if l.requestedBindings[name] = requests; len(requests) == 0 {
 		delete(l.requestedBindings, name)
@@ -62,12 +63,15 @@ func (p *Publisher) getSourceLocked(name string) *source {
 // requestBindingLocked follows the Active of name with activeNumber.
 func (s *Session) requestBindingLocked(name string, activeNumber uint64) {
 	p, l := s.publisher, s.link
-	if p.sources[name] == nil && !s.bindsAtStartLocked(name) || !s.HasRecords() {
+	isOptional := p.sources[name] == nil
+	if isOptional && !s.bindsAtStartLocked(name) || !s.HasRecords() {
 		return
 	}
 	requesting := p.getSourceLocked(name)
 	l.endpoint.loop.Post(func() {
-		if l.isOpen() {
+		// At the relay, all media messages wait behind the requests whose announcements its rate limit delays.
+		if l.isOpen() && (!isOptional || l.bindingRequestCount < s.maxBoundNames) {
+			l.bindingRequestCount++
 			l.requestedBindings[name] = append(l.requestedBindings[name], bindingRequest{activeNumber, requesting})
 			l.records.SendMessage(mediawire.BindingRequest{Broadcast: name, ActiveNumber: activeNumber})
 		}

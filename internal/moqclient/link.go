@@ -22,9 +22,10 @@ type mediaLink struct {
 	isClosed bool
 
 	// requestedBindings has the sources that await a Binding, by name and in the order of their Actives.
-	requestedBindings map[string][]bindingRequest
-	subscriptions     map[uint64]*Subscription // By subscribe ID.
-	subscriptionCount uint64
+	requestedBindings   map[string][]bindingRequest
+	bindingRequestCount int                      // Of all names in requestedBindings.
+	subscriptions       map[uint64]*Subscription // By subscribe ID.
+	subscriptionCount   uint64
 }
 
 // attachLink starts the media of s. lost is Options.Lost.

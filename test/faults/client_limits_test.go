@@ -5,6 +5,7 @@ package faults_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -72,5 +73,24 @@ func TestWatchCallsAtTheirLimitSurviveAMove(t *testing.T) {
 		for _, recorder := range recorders {
 			recorder.waitForCounts(t, eventCounts{nameCount + 1, 0}, maxStartDelay)
 		}
+	})
+}
+
+// The relay needs 25 s for the starts that are left at Shutdown.
+func TestShutdownSucceedsAboveTheAnnounceRate(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := startRelay(t, "a", "--max-session-broadcasts", "500", "--max-session-announce-rate", "200")
+		publisher, viewer, produce := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress), newPeriodicProducer([]byte("frame"))
+		require.NoError(t, publisher.Publish(produce, "live"))
+		var frameCount atomic.Int64
+		go func() { _ = viewer.Subscribe(t.Context(), "live", "data", func(client.Frame) { frameCount.Add(1) }) }()
+		require.Eventually(t, func() bool { return frameCount.Load() > 0 }, setupTimeout, pollInterval)
+		for round := range 30 {
+			names := generateNames(fmt.Sprint(round), 200)
+			require.NoError(t, publisher.Publish(produce, names...))
+			time.Sleep(100 * time.Millisecond)
+			publisher.Unpublish(names...)
+		}
+		require.NoError(t, publisher.Shutdown(t.Context()))
 	})
 }
