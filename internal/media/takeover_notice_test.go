@@ -253,15 +253,20 @@ func TestNoticesOfALargeAudienceMergeAndAreRevoked(t *testing.T) {
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
 }
 
-func TestViewerThatHasNotFollowedATakeoverDoesNotHideThatOfAnEarlierVersion(t *testing.T) {
-	p := newTakeover(t, 1)
-	p.displaced[0].link.editMessage = func(message Message) Message {
+// omitNotices makes the viewer act like version 0.4 or an adapter.
+func (v *testViewer) omitNotices() {
+	v.link.editMessage = func(message Message) Message {
 		if query, isQuery := message.(Query); isQuery {
-			query.Via = Publication{} // Neither version 0.4 nor an adapter sends a notice.
+			query.Via = Publication{}
 			return query
 		}
 		return message
 	}
+}
+
+func TestViewerThatHasNotFollowedATakeoverDoesNotHideThatOfAnEarlierVersion(t *testing.T) {
+	p := newTakeover(t, 1)
+	p.displaced[0].omitNotices()
 	p.displaceViewers()
 	var violation error
 	if p.finishLog() == ResultComplete {
@@ -295,6 +300,53 @@ func TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter(t *testing.T) {
 	var violation error
 	if p.finishLog() == ResultComplete {
 		violation = errors.New("the result of the writer is complete, although a viewer with a shared notice ID has not returned")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestFailbackDoesNotHideAViewerOfAnEarlierVersionThatHasNotReturned(t *testing.T) {
+	p := newTakeover(t, 3)
+	p.viewer.Close()
+	p.displaced[0].omitNotices()
+	p.displaceViewers()
+	p.displaced[1].cancelViewer()
+	require.Equal(t, ResultMissing, p.finishLog())
+	p.announceTo(p.displaced[2:], p.publisher.publication)
+	require.Equal(t, 2, p.displaced[0].getReception().objectCount)
+	require.Equal(t, 4, p.displaced[2].getReception().objectCount)
+	var violation error
+	if p.publisher.GetResult() == ResultComplete {
+		violation = errors.New("the result of the writer is complete, although a displaced viewer without a notice has not returned")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// finishLogAfterWithdrawal cancels one of two displaced viewers, and lets the other return.
+func finishLogAfterWithdrawal(t *testing.T, hasMoved bool) Result {
+	p := newTakeover(t, 2)
+	p.displaceViewers()
+	if hasMoved {
+		next, firstLink := p.addRelay(), p.publisher.link
+		p.publisher.moveTo(next, 3)
+		firstLink.closeLink(false)
+		p.peerLink.closeLink(false)
+		p.edge.routes[1] = Route{}
+		p.viewer.SetAnnouncedAs(p.publisher.publication, 1)
+		p.edge.routeThrough(next)
+		p.advanceTime(RetryInterval)
+	}
+	p.displaced[0].cancelViewer()
+	p.advanceTime(2 * RetryInterval)
+	p.announceTo(p.displaced[1:], p.publisher.publication)
+	require.Equal(t, 4, p.displaced[1].getReception().objectCount)
+	return p.finishLog()
+}
+
+func TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover(t *testing.T) {
+	require.Equal(t, ResultComplete, finishLogAfterWithdrawal(t, false))
+	var violation error
+	if finishLogAfterWithdrawal(t, true) == ResultMissing {
+		violation = errors.New("the result of the writer is missing, because the withdrawal of a cancelled viewer went to its previous origin")
 	}
 	testsupport.ExpectFailure(t, violation)
 }

@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -124,11 +127,37 @@ func TestIncompleteFramesBeyondTheirShareCloseTheirSession(t *testing.T) {
 func (r *testRelay) fillAdmission() {
 	require.NoError(r.t, connectClient(r.t, r.GetClientAddress()).Publish(produceOneFrame(1), "other/x"))
 	r.observeAll().waitForEvents("other/x", active)
-	c := connectClient(r.t, r.GetClientAddress())
+	r.subscribeUntilRefused(connectClient(r.t, r.GetClientAddress()))
+}
+
+// subscribeUntilRefused makes c subscribe to tracks of "other/x" until r has no memory for another.
+func (r *testRelay) subscribeUntilRefused(c *testClient) {
 	for index := 0; r.getStatus().Counters.RefusedSubscriptions["memory"] == 0; index++ {
 		c.subscribeTrack("other/x", fmt.Sprint(index))
 		time.Sleep(20 * time.Millisecond)
 	}
+}
+
+func TestOneTenantsSubscriptionsLeaveCapacityForAnothers(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		keyPath, getURL := createTokenKey(t)
+		r := startRelay(t, "a", withSmallCache, func(options *relay.Options) { options.Settings.TokenKeys = []string{keyPath} })
+		require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(1), "other/x", "small/x"))
+		r.observeAll().waitForActiveCount(2)
+		connectTenant := func(prefix string) *testClient {
+			return connectClient(t, getURL(r, auth.NewGrant("", nil, []string{prefix})))
+		}
+		r.subscribeUntilRefused(connectTenant("other"))
+
+		first := connectTenant("small").subscribeTrack("small/x", "video")
+		time.Sleep(time.Second)
+		var violation error
+		if len(first.getFrames()) == 0 {
+			violation = first.waitForEnd()
+			require.Equal(t, describeReset(transport.CodeOverloaded), describeError(violation))
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
 }
 
 func TestEstablishedSubscriptionIsReroutedThroughAFullRelay(t *testing.T) {

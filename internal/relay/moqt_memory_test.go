@@ -1,8 +1,10 @@
 package relay_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -74,5 +77,31 @@ func TestMoQTPublishIsRefusedWithoutMemoryForItsTrack(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		publisher.openRequest(makeMoQTRequest(moqt.TypePublish, "x", "video")).expectEnd(moqt.TypeRequestError, moqt.ErrorExcessiveLoad)
+	})
+}
+
+func TestMoQTPublisherKeepsItsSessionWithLargeIncompleteObjects(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const trackCount = 4
+		r := startRelay(t, "a", withSmallCache)
+		publisher, object := r.connectMoQT(t, moqt.Draft22), moqt.Object{Payload: make([]byte, media.MaxObjectBytes)}
+		for trackAlias := range uint64(trackCount) {
+			publisher.publishSparseGroups(trackAlias, 0)
+		}
+		var writers sync.WaitGroup
+		for trackAlias := range uint64(trackCount) {
+			header := moqt.Subgroup{TrackAlias: trackAlias}
+			stream, err := publisher.OpenUniStreamSync(publisher.Context())
+			require.NoError(t, err)
+			data := append(header.AppendObjectPrefix(header.AppendHeader(nil), &object), object.Payload[:media.MaxObjectBytes/2]...)
+			writers.Go(func() { _, _ = stream.Write(data) }) // The relay may stop the stream.
+		}
+		writers.Wait()
+		time.Sleep(time.Second)
+		violation := context.Cause(publisher.Context())
+		if violation != nil {
+			r.waitForLog("closed a session whose incomplete frames")
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }
