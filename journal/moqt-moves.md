@@ -13,8 +13,21 @@ The invariant: each viewer gets each object once, in its group, or its result re
 The groups of an outage are requested only after the previous log has had its turn. At once, a publisher without FETCH would refuse groups that the old origin was about to deliver.
 
 **Version 0.4** splices by index. Its origin restarted the name for a partial group, which was at least honest. Without that restart it would have passed wrong objects.
-So the origin puts the first object at the index of its ID, behind an abandoned empty record: 0.4 then continues exactly with one subgroup, and resets a moq-lite group that has a gap.
+So the origin puts the first object at the index of its ID, behind an assumed empty record, after which 0.4 reports the rest of the group as lost.
+That record was first not assumed, so 0.4 continued exactly if the two logs adjoined. A model tester showed that its MoQT viewers otherwise lost objects without an error, in 21 of 24 moves.
+An assumed record up to the last index but one would report only real gaps, but none of a single object.
 An origin cannot tell that a PUBLISH follows a move, so viewers at 0.4 keep their bug there, and with lagging subgroups.
+
+## Cost
+
+Medians of three alternating runs on two cores of a busy host, before and after all changes of this round to `internal/media`:
+
+| Benchmark | Viewers | Before | After |
+| --- | --- | --- | --- |
+| `BenchmarkFanOut`, per viewer | 1, 100, 10,000 | 936, 306, 752 ns | 824, 328, 866 ns |
+| `BenchmarkJoinAndLeave` | 1, 100, 10,000 | 3.6, 28, 42 µs | 4.4, 29, 65 µs |
+
+The runs of one build differ by up to 70%, so these neither show nor exclude a small cost. The work of a move itself was not timed.
 
 ## Wrong guesses
 

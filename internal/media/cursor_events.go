@@ -128,6 +128,9 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 		c.handleEnd(record)
 		return Event{}, false
 	}
+	if record.IsAssumed && record.Range.IsLeadingGap() && c.header.IsFromMoQT() {
+		record.IsAssumed = false // No object revokes it, and those after it are passed.
+	}
 	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code, IsAssumed: record.IsAssumed}
 	if record.Kind == RecordObject {
 		if c.splicedLog != 0 && c.question.IsContradictedBy(&record) {

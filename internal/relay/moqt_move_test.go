@@ -153,7 +153,7 @@ func TestMoQTGroupWhoseEndIsAssumedContinuesForALiteViewerAfterAMove(t *testing.
 	})
 }
 
-// Version 0.4 splices by index, so it needs the object with the ID 2 at the index 2. A new viewer of moq-lite needs a frame 0.
+// Version 0.4 splices by index, and reports a loss only after an assumed gap. A new viewer of moq-lite needs a frame 0.
 func TestMovedMoQTLogWithoutAFillKeepsItsIndices(t *testing.T) {
 	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
 		m.first.writeSubgroup(moqt.Subgroup{}, 0, 1)
@@ -161,8 +161,9 @@ func TestMovedMoQTLogWithoutAFillKeepsItsIndices(t *testing.T) {
 		m.moveWithoutFill(makeAnswerWithLargest(0, 1))
 		m.publisher.writeSubgroup(moqt.Subgroup{}, 2)
 		m.viewer.waitForObjects("0/0 #2 0.2")
-		answer := connectRecordClient(t, m.edge.GetClientAddress()).exchangeMessage(makeQuery(1, "x", "video"))
-		assert.Equal(t, media.Position{Index: 3}, answer.(media.Answer).Log.Head)
+		records, query := connectRecordClient(t, m.edge.GetClientAddress()), makeQuery(1, "x", "video")
+		expected := media.Record{Kind: media.RecordEmpty, Range: media.Range{End: media.Position{Index: 2}}, Reason: media.EndFailed, IsAssumed: true}
+		assert.Equal(t, expected, records.requestFirstRecord(query.Track, records.exchangeMessage(query).(media.Answer).Log))
 		frames := m.edge.subscribeVideo("x")
 		waitUntilEqual(t, []moqclient.Frame{{Payload: []byte("0.2")}}, frames.getFrames)
 		status := m.viewer.openRequest(makeMoQTRequest(moqt.TypeTrackStatus, "x", "video")).expectMessage(moqt.TypeRequestOK)

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -77,6 +78,23 @@ func (c *recordClient) exchangeMessage(message mediawire.Message) mediawire.Mess
 	reply, _, err := mediawire.ParseMessage(v1.AppendFrame(nil, payload))
 	require.NoError(c.t, err)
 	return reply
+}
+
+// requestFirstRecord returns the first record that the relay sends of a log.
+func (c *recordClient) requestFirstRecord(track media.Track, log media.LogInfo) media.Record {
+	c.t.Helper()
+	c.sendMessage(media.Request{Subscription: 1, Track: track, Log: log.ID, Publication: log.Publications[0], Ranges: media.RangeSet{{End: media.Infinity}}})
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	stream, err := c.AcceptReceiveStream(ctx)
+	require.NoError(c.t, err)
+	_, typeErr := v1.ReadVarint(stream)
+	_, headerErr := v1.ReadMessage(stream, v1.ParseGroup)
+	_, subscriptionErr := v1.ReadFrame(stream, mediawire.MaxMessageBytes)
+	payload, frameErr := v1.ReadFrame(stream, mediawire.MaxMessageBytes)
+	record, _, err := mediawire.ParseRecord(v1.AppendFrame(nil, payload))
+	require.NoError(c.t, errors.Join(typeErr, headerErr, subscriptionErr, frameErr, err))
+	return record
 }
 
 func makeQuery(id int, name, trackName string) media.Query {
