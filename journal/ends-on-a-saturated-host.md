@@ -33,7 +33,7 @@ All are far above the recorded 1.7 times the floor, on a machine with other work
 
 - **A lead for an origin that has a path.** In an upgrade of 150 relays it ended 13,000 names of a starved origin at ages of 4.2 to 4.5 s, and long names passed without it.
 - **A lead despite a late last stamp.** A cut that heals after 2 s and one that lasts give a relay the same input until the lease ends, so any lead takes its time from that recovery.
-  The expected failure that asked for it is deleted. The pause serves those ends instead.
+  On a saturated host the pause serves those ends instead. The expected failure that asks for it stays.
 - **No early expiry for silent publishers.** With the lead of 750 ms, 5 to 130 of 23,000 such expiries per run still ran over 450 ms late, and would have been stale without it.
   Its cost shows in the soak: moves that took 2.6 to 3 s restarted their names at overloaded relays. A timely end comes first.
 
