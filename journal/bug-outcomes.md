@@ -272,6 +272,12 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | New: `events` ends live names behind a backlog | Fixed | `TestSeveralStreamsOutputEachChangeOnce`; `events-during-drains` passes 4 of 4 |
 | New: `events` is late for 200,000 ends | Open, 3 s late instead of 10 | [The runs](bugs/events-behind-a-backlog.md) |
 | New: a failed reload hides a reverted source; a rollback forgets an upgrade; a pipe blocks reloads; lists of routes exhaust memory | Fixed | A test each: [source](bugs/failed-reload-hides-a-reverted-source.md), [rollback](bugs/rollback-forgets-a-continued-upgrade.md), [pipe](bugs/access-log-pipe-blocks-reloads.md), [routes](bugs/route-list-exhausts-memory.md) |
+| New: above the client's cache, a drain loses frames while `Shutdown` is nil | `Shutdown` now fails; the loss remains | `TestWriterFailsIfItsNextOriginRequestsWhatALimitHasEvicted`; [entry](bugs/move-loses-evicted-frames.md) |
+| New: `Shutdown` fails needlessly above the announce rate | Fixed, but for limits below about 70 a second | `TestShutdownSucceedsAboveTheAnnounceRate`; [entry](bugs/offer-waits-behind-binding-requests.md) |
+| New: a failback hides a viewer of 0.4 that has not returned | Open | `TestFailbackDoesNotHideAViewerOfAnEarlierVersionThatHasNotReturned`; [entry](bugs/failback-hides-an-earlier-viewer.md) |
+| New: a withdrawal misses a writer that has moved | Open, not attempted | `TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover`; [entry](bugs/withdrawal-goes-to-a-drained-origin.md) |
+| New: a MoQT publisher with many large objects is closed | Open, not attempted | `TestMoQTPublisherKeepsItsSessionWithLargeIncompleteObjects`; [entry](bugs/moqt-publisher-closed-for-large-objects.md) |
+| New: one tenant takes all capacity for new subscriptions | Open, not attempted | `TestOneTenantsSubscriptionsLeaveCapacityForAnothers`; [entry](bugs/one-tenant-takes-all-subscriptions.md) |
 
 ### Herds and rollouts
 
