@@ -129,3 +129,8 @@ On 10 hosts it had no stopped subscription, but 132,905 late starts and 3 false 
 
 - An origin on a busy host is full once its pings take 83 ms of wall time, and refuses publishers in a storm. That limit was chosen for quic-go. With 5,400 sessions the pings took about 50 ms, and up to 186 in the storm. One of 589 samples of all origins had skipped a tick.
 - In one profile from before the fix, media took 55% of a gateway's CPU time, and the review of tracks alone 34%.
+
+## After the fixes for false ends
+
+The question: with all 2 million subscriptions, does `production` pass three of three runs on this version, one of them with a host lost in its storm?
+The steady load alone takes about 50 cores, and 12 hosts of 8 did not load it, so the runs use 16. One of `uneven-storm` checks whether [the lab's dating of publishers](bugs/lab-dates-publishers-before-their-dial.md) explains all false ends of its cold table.
