@@ -134,3 +134,26 @@ On 10 hosts it had no stopped subscription, but 132,905 late starts and 3 false 
 
 The question: with all 2 million subscriptions, does `production` pass three of three runs on this version, one of them with a host lost in its storm?
 The steady load alone takes about 50 cores, and 12 hosts of 8 did not load it, so the runs use 16. One of `uneven-storm` checks whether [the lab's dating of publishers](bugs/lab-dates-publishers-before-their-dial.md) explains all false ends of its cold table.
+
+The build is 379f34c5, the flags are those above, and the hosts' processors differ by up to a factor of two. *Steal* is the most that a host lost to other tenants, averaged over the run.
+
+| `production` on `regional`, seed | Steal | Verdict | 5,000 ends, p99 in ms | Starts, p99 in ms | Frames |
+| --- | --- | --- | --- | --- | --- |
+| 9501 | 10% | 74 late starts, the last by 0.01 s | 429 | 1,819 | 17.7 million |
+| 9502 | 18% | Passed | 316 | 1,885 | 18.5 million |
+| 9503, with a host of 41 relays destroyed 0.2 s into the storm of starts | 25% | 28,221 late starts, some until the end of the run | 478 | 2,421 | 16.9 million |
+
+**The target is missed by late starts: one run of three passed.** None had a false end, a stale name, a reappearance, or a lost or duplicated frame.
+The first late start of the third run preceded the fault. Its origin was one of 11 that had refused handshakes for lack of CPU time in that run. The late starts were not traced further.
+
+**`uneven-storm` still has false ends in its cold table,** so the lab's dating was not their only cause. Both runs have the seed 9504, and the second had a log line per tick and expired lease. Neither had a stale name or a reappearance.
+
+| Steal | Slowest start of the table | False ends of names with two publishers | Of names with one | Late starts | Frames |
+| --- | --- | --- | --- | --- | --- |
+| 35% | 56 s | 51,080 | 0 | 637,254 | 1 lost; 22,117 subscriptions stopped |
+| 39% | 19 s | 77,012 | 338,272 | 58,868 | 6 lost |
+
+- In the first, four relays of one region each had about 575 late takeovers, of 817 contested names. The host of that region's gateways was the one that lost 35%. Their logs show suspensions, and no more is known.
+- In the second, the six origins with the most false ends of single publishers were all on the host that lost 39%. For 8 s its 49 relays had 2.2 of its 8 cores together, and each had a time of 1 to 5.2 s between two ticks. Most expired leases were of publishers that their origin had marked as silent.
+  Whether [the move of a starved thread](processor-migration.md) helps or harms on such a host was not measured.
+- By reading, [held starts](held-starts.md) help little here: publishers that dial over many seconds mostly join after the 3 s of a backlog.
