@@ -144,7 +144,7 @@ The build is 379f34c5, the flags are those above, and the hosts' processors diff
 | 9503, with a host of 41 relays destroyed 0.2 s into the storm of starts | 25% | 28,221 late starts, some until the end of the run | 478 | 2,421 | 16.9 million |
 
 **The target is missed by late starts: one run of three passed.** None had a false end, a stale name, a reappearance, or a lost or duplicated frame.
-The first late start of the third run preceded the fault. Its origin was one of 11 that had refused handshakes for lack of CPU time in that run. The late starts were not traced further.
+The first late start of the third run preceded the fault. Its origin was one of 12 that had refused handshakes for lack of CPU time in that run. The late starts were not traced further.
 
 **`uneven-storm` still has false ends in its cold table,** so the lab's dating was not their only cause. Both runs have the seed 9504, and the second had a log line per tick and expired lease. Neither had a stale name or a reappearance.
 
@@ -154,6 +154,6 @@ The first late start of the third run preceded the fault. Its origin was one of 
 | 39% | 19 s | 77,012 | 338,272 | 58,868 | 6 lost |
 
 - In the first, four relays of one region each had about 575 late takeovers, of 817 contested names. The host of that region's gateways was the one that lost 35%. Their logs show suspensions, and no more is known.
-- In the second, the six origins with the most false ends of single publishers were all on the host that lost 39%. For 8 s its 49 relays had 2.2 of its 8 cores together, and each had a time of 1 to 5.2 s between two ticks. Most expired leases were of publishers that their origin had marked as silent.
+- In the second, the six origins with the most false ends of single publishers were all on the host that lost 39%. For 8 s its 49 relays had 2.2 of its 8 cores together, and each had a time of 1 to 5.2 s between two ticks. On most hosts, the origins with the most logged expiries had marked those publishers as silent.
   Whether [the move of a starved thread](processor-migration.md) helps or harms on such a host was not measured.
 - By reading, [held starts](held-starts.md) help little here: publishers that dial over many seconds mostly join after the 3 s of a backlog.
