@@ -13,6 +13,8 @@ import (
 
 const (
 	minWindowStarts = 2048
+	// reconnectionWindowStarts is the first window without a previous session that renews the leases. Each further one shortens the time that they leave.
+	reconnectionWindowStarts = 1 << 16
 	// windowDuration is the time that a window should take beyond a round trip. Evidence that is late by this much is still timely.
 	windowDuration  = 400 * time.Millisecond
 	maxWindowGrowth = 4

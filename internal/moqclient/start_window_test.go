@@ -20,34 +20,54 @@ type extendedSession struct{ transport.Session }
 
 func (extendedSession) GetProtocol() string { return transport.ProtocolClient }
 
+const tableSize = 20 * minWindowStarts
+
+// announceTable counts the messages that a relay reads of tableSize names, once the first window has arrived.
+func announceTable(t *testing.T, hasPrevious bool) (session *Session, startCount, endCount *atomic.Uint64) {
+	publisher, link := NewPublisher(), transporttest.NewLink(t, transporttest.Options{})
+	t.Cleanup(publisher.StopTimers)
+	for index := range tableSize {
+		require.NoError(t, publisher.Publish(nil, fmt.Sprint(index)))
+	}
+	options := Options{Publisher: publisher}
+	if hasPrevious {
+		options.Previous = NewSession(transporttest.NewLink(t, transporttest.Options{}).Dialer, options)
+		t.Cleanup(options.Previous.Close)
+	}
+	session = NewSession(extendedSession{link.Dialer}, options)
+	t.Cleanup(session.Close)
+	stream, err := link.Listener.OpenStream(t.Context())
+	require.NoError(t, err)
+	_, err = stream.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+	require.NoError(t, err)
+	startCount, endCount = &atomic.Uint64{}, &atomic.Uint64{}
+	go func() {
+		_ = readAnnouncements(stream, nil, func(batch []v1.Announce) {
+			for _, message := range batch {
+				if message.Active {
+					startCount.Add(1)
+				} else {
+					endCount.Add(1)
+				}
+			}
+		}, nil)
+	}()
+	time.Sleep(10 * windowDuration)
+	return session, startCount, endCount
+}
+
+func TestTableWhoseLeasesAreRunningOutWaitsForNoConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, startCount, _ := announceTable(t, false)
+		require.EqualValues(t, tableSize, startCount.Load())
+	})
+}
+
 func TestLargeTableWaitsForTheRelayAndItsEndsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		publisher, link := NewPublisher(), transporttest.NewLink(t, transporttest.Options{})
-		defer publisher.StopTimers()
-		for index := range 20 * minWindowStarts {
-			require.NoError(t, publisher.Publish(nil, fmt.Sprint(index)))
-		}
-		session := NewSession(extendedSession{link.Dialer}, Options{Publisher: publisher})
-		defer session.Close()
-		stream, err := link.Listener.OpenStream(t.Context())
-		require.NoError(t, err)
-		_, err = stream.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
-		require.NoError(t, err)
-		var startCount, endCount atomic.Uint64
-		go func() {
-			_ = readAnnouncements(stream, nil, func(batch []v1.Announce) {
-				for _, message := range batch {
-					if message.Active {
-						startCount.Add(1)
-					} else {
-						endCount.Add(1)
-					}
-				}
-			}, nil)
-		}()
-		time.Sleep(10 * windowDuration)
+		session, startCount, endCount := announceTable(t, true)
 		require.EqualValues(t, minWindowStarts, startCount.Load())
-		publisher.Unpublish("0")
+		session.publisher.Unpublish("0")
 		time.Sleep(time.Millisecond)
 		assert.EqualValues(t, 1, endCount.Load())
 
