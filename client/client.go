@@ -266,6 +266,7 @@ func (c *Client) startSessionUnlessStopped(connection transport.Session) *moqcli
 // credentials and no other accepts them. cause is no such refusal: a new handshake may present a renewed certificate.
 func (c *Client) reconnectSession(ctx context.Context, cause error) (transport.Session, error) {
 	c.logger.Warn("connection lost, reconnecting", "error", cause)
+	c.cancelMoves()
 	c.addresses.recordSessionEnd(cause)
 	var hasAnyRefused, hasPreviousRefused atomic.Bool
 	previous, startTime := c.addresses.accepting, c.addresses.acceptedUntil

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -261,5 +262,30 @@ func TestWatchKeepsADrainingRelayForANameThatReachesTheNextOneLate(t *testing.T)
 		advanceTime(sessionOverlap)
 		assert.Error(t, previous.session.Context().Err())
 		assert.Equal(t, []Event{{"live", true, firstID}}, events.takeItems())
+	})
+}
+
+func TestClientReleasesADrainingRelayOnceTheNextHasFailed(t *testing.T) {
+	runWithProtocol(t, transport.ProtocolClient, func(t *testing.T, relay *scriptedRelay) {
+		relay.startWatch("")
+		relay.send(relay.acceptLeasedStream(time.Time{}), encodeRunActive(firstID, unrankedRun))
+		goaway, err := relay.session.OpenStream(t.Context())
+		require.NoError(t, err)
+		relay.start()
+		relay.send(goaway, v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}))
+		moveEnd := make(chan struct{})
+		go func() {
+			_, _ = io.Copy(io.Discard, goaway)
+			close(moveEnd)
+		}()
+		relay.acceptLeasedStream(time.Time{})
+		advanceTime(time.Second)
+		relay.session.Close(transport.CodeClosed, "")
+		closeTime := time.Now()
+		select {
+		case <-moveEnd:
+		case <-time.After(time.Second):
+		}
+		assert.InDelta(t, 25*time.Millisecond, time.Since(closeTime), float64(24*time.Millisecond))
 	})
 }

@@ -120,10 +120,10 @@ func (v *view) scheduleExpiry(source *announceStream) {
 func (c *Client) waitForHandover(retiring *moqclient.Session) {
 	for {
 		session, sessionChange := c.getSession()
-		// After a failure, the next session has its own overlap.
-		if c.publisher.CountBroadcasts() == 0 || session.ConfirmAnnouncements(c.ctx) == nil {
-			go c.finishMove(retiring)
+		if c.publisher.CountBroadcasts() > 0 {
+			_ = session.ConfirmAnnouncements(c.ctx) // After a failure, the next session has its own overlap.
 		}
+		go c.finishMove(retiring)
 		if c.waitForOverlap(); session.ConfirmLiveness(retiring.Context()) {
 			return
 		}

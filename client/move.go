@@ -66,6 +66,15 @@ func (c *Client) finishMove(retiring *moqclient.Session) {
 	retiring.FinishMove()
 }
 
+// cancelMoves releases each draining relay after the next one has failed. Its restart may be the only relay that the client can get.
+func (c *Client) cancelMoves() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for retiring := range c.retiringSessions {
+		retiring.FinishMove()
+	}
+}
+
 // waitForEntriesToMove lets a draining relay renew the names that reach the next one late. Its exit bounds the wait.
 func (c *Client) waitForEntriesToMove(retiring *moqclient.Session) {
 	for retiring.IsDraining() && retiring.Context().Err() == nil && c.hasEntries(retiring) {

@@ -7,3 +7,6 @@
 - **Tests:** `TestDrainServesClientsWhoseNextRelayIsBusy`, `TestDrainAsksFurtherClientsOnlyAsMovesFinish`, `TestClientsThatReportNoMovesAreAskedAtTheRateOfTheCores`
 
 A `Watch` also closed the draining relay's session 3 s after its last progress, so a name that reached the next relay later than that ended. It now keeps that session for as long as it has a name from it (`TestWatchKeepsADrainingRelayForANameThatReachesTheNextOneLate`).
+
+A model tester found a regression in that: if the next relay crashed before it had sent the table, the client held the draining one to its limit, and missed all starts meanwhile.
+A reconnection now releases each draining relay (`TestClientReleasesADrainingRelayOnceTheNextHasFailed`).
