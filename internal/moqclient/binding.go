@@ -10,6 +10,10 @@ import (
 // A relay assigns a publication to each Active. It states that in a Binding before its first request for
 // the name, so names without viewers cost nothing. A source that moves to another session asks for it.
 
+// maxLaggingBindingRequests limits the optional requests whose announcements may be far behind a relay's rate limit.
+// It is half of those that a relay holds before all further media messages wait too.
+const maxLaggingBindingRequests = 128
+
 // bindingRequest is a mediawire.BindingRequest without a reply.
 type bindingRequest struct {
 	activeNumber uint64
@@ -67,10 +71,9 @@ func (s *Session) requestBindingLocked(name string, activeNumber uint64) {
 	if isOptional && !s.bindsAtStartLocked(name) || !s.HasRecords() {
 		return
 	}
-	requesting := p.getSourceLocked(name)
+	requesting, mayLag := p.getSourceLocked(name), activeNumber > s.announcer.readCount+uint64(s.maxBoundNames)
 	l.endpoint.loop.Post(func() {
-		// At the relay, all media messages wait behind the requests whose announcements its rate limit delays.
-		if l.isOpen() && (!isOptional || l.bindingRequestCount < s.maxBoundNames) {
+		if l.isOpen() && (!isOptional || !mayLag || l.bindingRequestCount < maxLaggingBindingRequests) {
 			l.bindingRequestCount++
 			l.requestedBindings[name] = append(l.requestedBindings[name], bindingRequest{activeNumber, requesting})
 			l.records.SendMessage(mediawire.BindingRequest{Broadcast: name, ActiveNumber: activeNumber})

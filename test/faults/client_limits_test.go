@@ -76,7 +76,7 @@ func TestWatchCallsAtTheirLimitSurviveAMove(t *testing.T) {
 	})
 }
 
-// The relay needs 25 s for the starts that are left at Shutdown.
+// The relay needs 30 s for the starts that are left at Shutdown.
 func TestShutdownSucceedsAboveTheAnnounceRate(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		relay := startRelay(t, "a", "--max-session-broadcasts", "500", "--max-session-announce-rate", "200")
@@ -85,8 +85,8 @@ func TestShutdownSucceedsAboveTheAnnounceRate(t *testing.T) {
 		var frameCount atomic.Int64
 		go func() { _ = viewer.Subscribe(t.Context(), "live", "data", func(client.Frame) { frameCount.Add(1) }) }()
 		require.Eventually(t, func() bool { return frameCount.Load() > 0 }, setupTimeout, pollInterval)
-		for round := range 30 {
-			names := generateNames(fmt.Sprint(round), 200)
+		for round := range 80 {
+			names := generateNames(fmt.Sprint(round), 100)
 			require.NoError(t, publisher.Publish(produce, names...))
 			time.Sleep(100 * time.Millisecond)
 			publisher.Unpublish(names...)
