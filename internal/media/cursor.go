@@ -124,7 +124,7 @@ func (c *cursor) applyPreferences() {
 		c.preferences.MaxLatency = 0
 	}
 	if c.progress != nil && c.header.getCacheDuration() > 0 {
-		c.preferences.MaxLatency = min(c.preferences.MaxLatency, c.header.getCacheDuration())
+		c.preferences.MaxLatency = min(c.preferences.MaxLatency, max(c.header.getCacheDuration(), minCacheLatency))
 	}
 }
 

@@ -98,12 +98,19 @@ func TestURIOptionClosesAMoQTSessionOverWebTransport(t *testing.T) {
 	})
 }
 
-// The viewer reads nothing for 2 s, which is less than the relay's own limit.
+// The viewer reads nothing during stallDuration, which is less than the relay's own limit.
 func TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer(t *testing.T) {
-	properties := map[string]uint64{"delivery timeout": moqt.PropertyObjectTimeout, "cache duration": moqt.PropertyCacheDuration, "none": 0x3800}
-	runVirtualCases(t, properties, func(t *testing.T, property uint64) {
+	type limitCase struct {
+		property      uint64
+		stallDuration time.Duration
+		isWhole       bool
+	}
+	runVirtualCases(t, map[string]limitCase{
+		"delivery timeout": {moqt.PropertyObjectTimeout, 2 * time.Second, false}, "cache duration": {moqt.PropertyCacheDuration, 2 * time.Second, false},
+		"cache duration and a short stall": {moqt.PropertyCacheDuration, 500 * time.Millisecond, true}, "none": {0x3800, 2 * time.Second, true},
+	}, func(t *testing.T, testCase limitCase) {
 		const groupCount = 40
-		r, resumeTime := startRelay(t, "a"), time.Now().Add(2*time.Second)
+		r, resumeTime := startRelay(t, "a"), time.Now().Add(testCase.stallDuration)
 		var objectCount atomic.Int32
 		viewer := dialMoQT(t, r.GetClientAddress(), moqtclient.Options{Draft: moqt.Draft22, OnDelivery: func(d moqtclient.Delivery) {
 			if time.Sleep(time.Until(resumeTime)); d.End == nil {
@@ -113,13 +120,13 @@ func TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer(t *testing.T) {
 		viewer.subscribeVideo("x", moqt.Parameters{})
 		publisher := r.connectMoQT(t, moqt.Draft22)
 		publisher.publishNamespace("x")
-		publisher.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Properties: moqt.MakePairs(moqt.Pair{Type: property, Number: 200})})
+		publisher.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Properties: moqt.MakePairs(moqt.Pair{Type: testCase.property, Number: 1})})
 		for group := range uint64(groupCount) {
 			time.Sleep(20 * time.Millisecond)
 			writer := publisher.writeSubgroup(moqt.Subgroup{Group: group, IsGroupEnd: true}, 0)
 			require.NoError(t, errors.Join(writer.WriteObject(moqt.Object{Location: moqt.Location{Object: 1}, Payload: make([]byte, 100_000)}), writer.Close()))
 		}
 		time.Sleep(settleDelay)
-		assert.Equal(t, property == properties["none"], objectCount.Load() == 2*groupCount, "%d objects have arrived", objectCount.Load())
+		assert.Equal(t, testCase.isWhole, objectCount.Load() == 2*groupCount, "%d objects have arrived", objectCount.Load())
 	})
 }

@@ -12,6 +12,8 @@
 | So did a second SETUP of moq-lite | A session that does not publish read no unidirectional stream. Over QUIC it now does, without a waiting goroutine. Over WebSocket only a publisher's is noticed. |
 | An update to an earlier start got no answer | SUBSCRIBE_DROP reports those groups. |
 
+A cache duration limits a viewer's latency to no less than 0.5 s. A model tester saw a duration of 0 make a Go viewer skip live frames on a busy host.
+
 The newest group does not expire until its end is stated. A reader passes a group without a gap, so a new viewer would lose all further objects of a group that cannot be fetched again.
 
 `TestMoQTSurvivesRandomClients` and `TestMoQTLimitsAreReleased` sent misplaced parameters and repeated request IDs. They now send only allowed ones, and assert the same.
