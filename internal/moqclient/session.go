@@ -58,6 +58,7 @@ type Session struct {
 	firstWithheldNumber uint64
 	// previousDelivery is closed once the starts of Options.Previous have arrived or timed out. It is nil without that option.
 	previousDelivery <-chan struct{}
+	followsGoaway    bool // Options.Previous has had one.
 
 	goawayState
 	hasNoLeases       atomic.Bool // The relay has refused a leased announce stream.
@@ -81,7 +82,7 @@ func NewSession(session transport.Session, options Options) *Session {
 		s.publisher = NewPublisher()
 	}
 	if options.Previous != nil {
-		s.previousDelivery = options.Previous.stopNewPublications()
+		s.previousDelivery, s.followsGoaway = options.Previous.stopNewPublications(), options.Previous.hasGoaway()
 	}
 	if options.Lost != nil {
 		s.firstWithheldNumber = 1

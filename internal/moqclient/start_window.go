@@ -13,8 +13,10 @@ import (
 
 const (
 	minWindowStarts = 2048
-	// reconnectionWindowStarts is the first window without a previous session that renews the leases. Each further one shortens the time that they leave.
-	reconnectionWindowStarts = 1 << 16
+	// Each window costs a round trip, which a publisher that has lost its relay cannot spare. A drain
+	// leaves more time, and moves several publishers at once, so the first window after a GOAWAY is smaller.
+	firstWindowStarts       = 1 << 16
+	firstGoawayWindowStarts = 1 << 14
 	// windowDuration is the time that a window should take beyond a round trip. Evidence that is late by this much is still timely.
 	windowDuration  = 400 * time.Millisecond
 	maxWindowGrowth = 4

@@ -20,19 +20,18 @@ type extendedSession struct{ transport.Session }
 
 func (extendedSession) GetProtocol() string { return transport.ProtocolClient }
 
-const tableSize = 20 * minWindowStarts
-
-// announceTable counts the messages that a relay reads of tableSize names, once the first window has arrived.
-func announceTable(t *testing.T, hasPrevious bool) (session *Session, startCount, endCount *atomic.Uint64) {
+// announceTable counts the messages that a relay reads of firstWindowStarts names, once the first window has arrived.
+func announceTable(t *testing.T, hasGoaway bool) (session *Session, startCount, endCount *atomic.Uint64) {
 	publisher, link := NewPublisher(), transporttest.NewLink(t, transporttest.Options{})
 	t.Cleanup(publisher.StopTimers)
-	for index := range tableSize {
+	for index := range firstWindowStarts {
 		require.NoError(t, publisher.Publish(nil, fmt.Sprint(index)))
 	}
 	options := Options{Publisher: publisher}
-	if hasPrevious {
-		options.Previous = NewSession(transporttest.NewLink(t, transporttest.Options{}).Dialer, options)
-		t.Cleanup(options.Previous.Close)
+	options.Previous = NewSession(transporttest.NewLink(t, transporttest.Options{}).Dialer, options)
+	t.Cleanup(options.Previous.Close)
+	if hasGoaway {
+		options.Previous.handleGoaway(nil, v1.Goaway{})
 	}
 	session = NewSession(extendedSession{link.Dialer}, options)
 	t.Cleanup(session.Close)
@@ -59,14 +58,14 @@ func announceTable(t *testing.T, hasPrevious bool) (session *Session, startCount
 func TestTableWhoseLeasesAreRunningOutWaitsForNoConfirmation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, startCount, _ := announceTable(t, false)
-		require.EqualValues(t, tableSize, startCount.Load())
+		require.EqualValues(t, firstWindowStarts, startCount.Load())
 	})
 }
 
 func TestLargeTableWaitsForTheRelayAndItsEndsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session, startCount, endCount := announceTable(t, true)
-		require.EqualValues(t, minWindowStarts, startCount.Load())
+		require.EqualValues(t, firstGoawayWindowStarts, startCount.Load())
 		session.publisher.Unpublish("0")
 		time.Sleep(time.Millisecond)
 		assert.EqualValues(t, 1, endCount.Load())

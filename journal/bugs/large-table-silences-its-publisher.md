@@ -6,6 +6,6 @@
   The draining relay had exited after 2 s, and the client counted its overlap from when the names were sent, not read.
 - **Fix:** The Go package sends windows of starts, each once the relay has answered a BINDING_REQUEST for the previous one, which version 0.4 does too. A window is sized to take 400 ms beyond a round trip.
   The overlap counts from the last answer, and the drain [waits for that](drain-outruns-its-moves.md). The same case then had no end, and the drain took 7 s.
-- **What failed:** With a first window of 2,048 after a crash too, 60,000 names had 5,130 and 12,360 false ends, and none in one run without windows. The first window is therefore 65,536 unless the previous session is still open.
+- **What failed:** With a first window of 2,048 after a crash too, 60,000 names had 5,130 and 12,360 false ends, and none in one run without windows. A model tester found the same with 20,000 names and a round trip of 200 ms. The first window is therefore 65,536, and 16,384 after a GOAWAY.
 - **Cost:** A round trip per window.
 - **Tests:** `TestLargeTableWaitsForTheRelayAndItsEndsDoNot`
