@@ -188,7 +188,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | --- | --- | --- |
 | `protocols` 1 | Fixed | `TestFetchFromAStoppedMoQTTrackReachesThePublisher`; `stopped-track-subscription` and `stopped-track-fetch` pass |
 | `protocols` 2 | Fixed | `TestMoQTSubscriptionContinuesInAFurtherLogUnlessThatDiffers`; `foreign-failover-moqt-viewer` and `join-at-stop` pass |
-| `protocols` 3 | Fixed | `TestMovesOfAMoQTPublisherLoseNoObjectSilently` and internal/relay/moqt_move_test.go; the four `move-*` cases pass. [Entry](bugs/moqt-move-spliced-by-arrival.md) |
+| `protocols` 3 | Fixed, but for two variants in the known issues, in which a MoQT viewer now misses the error that it got before | `TestMovesOfAMoQTPublisherLoseNoObjectSilently` and internal/relay/moqt_move_test.go; the four `move-*` cases pass. [Entry](bugs/moqt-move-spliced-by-arrival.md) |
 | `protocols` 4 | Fixed | `TestMoQTObjectThatReopensItsGroupReachesALiteViewer`, `TestMoQTObjectAfterTheFINOfItsGroupIsReportedToALiteViewer`; `late-subgroup` passes |
 | `protocols` 5 | Fixed | `TestMoveOfAPublisherContinuesItsSubscriptions`; `fetch-after-move` and `hls-video-after-move` pass |
 | `protocols` 7 | Fixed | For 05 and 06: `TestFrameThatHasLostItsTimestampGetsTheRelaysTime`; `timestamps-after-failover` passes |
@@ -200,6 +200,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `reports` 6 | Fixed | Also the newest group and a reset fill: `TestFetchOfAnOpenMoQTGroupMarksTheIDsOfALaggingSubgroup`, `TestMoQTGroupWhoseFillIsResetIsIncomplete` |
 | `moqt_end_of_track`, `moqt_mandatory_property`, `session_rule_violations`, `lite_update_earlier_start` | Fixed | internal/relay/moqt_rules_test.go, `TestSecondSetupClosesALiteSession`, `TestUpdateToAnEarlierStartIsAnsweredWithADrop`; the four cases pass. [Entry](bugs/mandatory-rules-of-moqt.md) |
 | `moqt_max_cache_duration` | Fixed, but for an open newest group | `TestExpiredMoQTObjectIsFetchedAgain`; the case passes |
+| New: regressions of these fixes. A MoQT viewer at 0.4 missed the gap of a move without a fill, and a cache duration of 0 made a Go viewer skip frames. | Fixed | The former passes the tester's 24 moves. The latter is a case of `TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer`. |
 | `reports`, by reading: a track's delivery timeouts, PATH and AUTHORITY over WebTransport | Fixed | `TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer`, `TestURIOptionClosesAMoQTSessionOverWebTransport` |
 | `reports`, by reading: Timed-Out ranges, Publisher Ordered, each PATH_CHALLENGE | Open, not attempted | No test |
 | `moqt_publisher_priority` | Open, optional (a SHOULD) | The case fails |
