@@ -291,6 +291,16 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | A Watch moves in the gap of a takeover | Fixed | `TestWatchThatMovesInTheGapOfATakeoverStartsOnlyTheWinner` |
 | A name reaches a Watch's next relay over 3 s late | Fixed | `TestWatchKeepsADrainingRelayForANameThatReachesTheNextOneLate` |
 | A move overtakes its first claim | Fixed | `TestMoveThatOvertakesItsFirstClaimEndsNothing` |
+| K17, other clients | Fixed | `TestClientsThatReportNoMovesAreAskedAtTheRateOfTheCores`; `bench edge reconnection --cores 8` has no restart and no failed dial in 2 of 2 runs (355,474 restarts before, 1 run) |
+| K18 | Not reproduced | One default rollout of 600 relays on 32 cores: no restart, 46 late starts (journal/rollout.md) |
+| K76 | Not reproduced | One rollout of 600 from 0.3 on 32 cores, way up only: no false end |
+| K6 | Open | That run: 2,135 reappearances, all at relays still on 0.3; 10.3 million late starts; 19 failed `Subscribe` calls, not traced. No test |
+| Dropped refusals displace accepted names in a move | Fixed | `TestRefusedNamesDisplaceNoAcceptedOneInAMove`. It remains at a relay of 0.4. |
+| Lead: Go watchers' ends during drains of 200,000 names | Not reproduced | `events-during-drains` after these fixes, 2 runs |
+| Lead: 458,533 starts in `events` | Not reproduced | One run of `events-during-storm` (one storm; the lead had two): each name started and ended once. That case still fails on its timing: 91,716 names were live 6 s after the crash, none after 8 s. |
+| `drain-during-churn` | Open | 1 false end of 0.17 s in the last run (546 and 6,220 before the last fixes); starts up to 15.6 s late, and drains of about 28 s. No test |
+| New: the crash of an origin with 100,000 names ends half of them; `neighbor-restarts` | Open | The drain of such a publisher is fixed. Neither is traced, and neither has a test. |
+| New: regressions of these fixes. A `Watch` whose next relay crashed held the draining one, and a distant publisher's windows outlasted its lease. | Fixed | `next-relay-crashes` and `long-round-trip` pass |
 
 ### Borders
 
