@@ -204,7 +204,6 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `reports`, by reading: a track's delivery timeouts, PATH and AUTHORITY over WebTransport | Fixed | `TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer`, `TestURIOptionClosesAMoQTSessionOverWebTransport` |
 | `reports`, by reading: Timed-Out ranges, Publisher Ordered, each PATH_CHALLENGE | Open, not attempted | No test |
 | `moqt_publisher_priority` | Open, optional (a SHOULD) | The case fails |
-| The echo that overtakes an end | No fix is possible (argument not yet checked by anyone else) | [Two histories](moqt.md#two-bugs-that-stay-open); the expected failure stays |
 | `protocols`, the manual's `export hls` | Fixed | It lacked `--broadcast`. The three commands ran through an origin's drain with a publisher of 06 and of draft 22: 566 frames each, no gap. |
 | `moqt_lower_group_id` | Fixed | In part. Reported from 2 s after the publisher's answer on, never delivered: `TestMoQTGroupBelowTheFirstIsReported`; the case passes |
 
@@ -228,6 +227,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | --- | --- | --- |
 | L3, K7 (false ends of 1,000 relays) | Fixed | A starved event loop changes its processor. `production-1000` had no false end, stale name or reappearance with four new seeds, two each on `tiered` and `regional`; 3.4 to 10.1 million starts were late. `TestLoopIsStarvedOnlyWhileItIsOverdueAndWaitsForAProcessor`; [the runs](processor-migration.md). `dense` was not run, and stays open. |
 | K2, `review` A3 | Open, much rarer | A late relay holds the starts of a contested backlog. Three new seeds pass on 32 idle cores, where 175739a4 had 381,150 and 1,982 false ends. A first run on untouched memory had 1,374, and one on a slower machine 2,721. `TestLateClaimOfABacklogEndsNoName`; expected failure `TestNameThatStartsBeforeItsBacklogShowsRestartsInTime`; [the entry](held-starts.md). |
+| New: one slow link holds all starts (a regression of that hold) | Open, not attempted | [The runs](held-starts.md#one-slow-link-holds-all-starts); no test |
 | L4, K14 | Not reproduced (false ends); stale names open | `uneven-storm --cpu-load 64` on 32 cores: no false end in five runs, nor in two of 175739a4. One run had 75 stale names, probably by a stall of the lab's observers, and one name that restarted twice; neither is traced. [The runs](processor-migration.md#results). |
 | K82; false ends in the cold table with 2 million subscriptions | One cause fixed in the lab; open beside a host that loses over a third of its CPU time | On 16 hosts `uneven-storm` still had 51,080 and 415,284 false ends in its cold table (late takeovers; publishers marked silent at starved origins), and 1 and 6 lost frames; [the runs](lab-production-scale.md#after-the-fixes-for-false-ends). The lab dated publishers before it dialed them. 30 relays: 3,908 false ends, then 0. `TestPreloadIssuesDedicatedPublishersAtTheRateOfItsDials`; [the entry](bugs/lab-dates-publishers-before-their-dial.md). A model reviewer who had not written that change found the lab as strict. |
 | Late standby after two takeovers | Fixed | `TestTakeoverDoesNotHideTheStartOfAStandbyAtItsTimeout`; the tester's script was not kept. |
@@ -301,6 +301,8 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `drain-during-churn` | Open | 1 false end of 0.17 s in the last run (546 and 6,220 before the last fixes); starts up to 15.6 s late, and drains of about 28 s. No test |
 | New: the crash of an origin with 100,000 names ends half of them; `neighbor-restarts` | Open | The drain of such a publisher is fixed. Neither is traced, and neither has a test. |
 | New: regressions of these fixes. A `Watch` whose next relay crashed held the draining one, and a distant publisher's windows outlasted its lease. | Fixed | `next-relay-crashes` and `long-round-trip` pass |
+| New: a herd fails over more slowly (a regression of the turns by credential) | Open after one attempt | [The runs](bugs/herd-fails-over-slowly.md); no test |
+| New: a prolonged drain refuses peer links | Open, not attempted | Its one known trigger is fixed. No test |
 
 ### Borders
 
@@ -317,7 +319,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | K20, a busy `moq-relay` | Open | `TestVanishedPublisherEndsInTimeAtAnExternalRelayThatExceedsItsIdleTimeout`. Not tried: it needs permanent probes, which `moq-relay` logs. |
 | K32 | Open | `TestRecordedSchedulesOfKnownIssues/foreign-generations-11120`. Its late gap (`foreign-restart-11577`) is fixed. |
 | K19, K37, K87 | Open | Their expected failures are unchanged. Nothing was tried. |
-| K109, the family `external` | Fixed | It judges false ends and missing names unless the last 8 s have two faults. [Entry](border-announcements.md). Nobody else has checked the new window. |
+| K109, the family `external` | Fixed in part | It judges false ends and missing names unless the last 8 s have two faults. [Entry](border-announcements.md). A model reviewer found that this window excuses more than the manual promises, so its cases are known issues. |
 
 ### The others
 

@@ -50,3 +50,8 @@ So the claims of a contested backlog must cross the mesh within 8 s. In the run 
 `TestNameThatStartsBeforeItsBacklogShowsRestartsInTime` is an expected failure for it.
 
 **Cost.** In such a backlog the median start comes with the last claim: 8.0 s in the run with 2,721 false ends.
+
+## One slow link holds all starts
+
+A model tester found this cost, which is open. With one takeover in a backlog behind a link of 1 Mbit/s, a relay with a quarter of a core started another origin's uncontested names after 5.7 to 7.4 s, in 4 of 4 runs. Without the hold that took 0.1 s.
+The hold stays, because it replaces hundreds of thousands of false ends by late starts. Nothing was tried. A hold that ends once the backlog waits for a link, and not for the CPU, would keep the gain.
