@@ -20,7 +20,7 @@ An origin cannot tell that a PUBLISH follows a move, so viewers at 0.4 keep thei
 
 ## Cost
 
-Medians of three alternating runs on two cores of a busy host, before and after all changes of this round to `internal/media`:
+Medians of three alternating runs on two cores of a busy host, before and after all changes to `internal/media` since 175739a4:
 
 | Benchmark | Viewers | Before | After |
 | --- | --- | --- | --- |

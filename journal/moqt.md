@@ -86,7 +86,8 @@ a second path through the admission of requests. Names as NAMESPACE messages on 
 **An echo that overtakes an end** (`TestMoQTEchoThatOvertakesAnEndStartsNoName`). In one history, a standby's application has ended its name, and the thread that resets the
 stream is blocked for T while another answers requests. In the other, it publishes for T longer. The relay gets the same bytes until T, for any request that it can send,
 because MoQT orders no answer after the end of another stream. The second history needs a start within 3 s, and the first none, for every T.
-Preferring "no reappearance" would mean that no MoQT name ever starts after a gate. A further wait would only move T. Nobody has checked this argument yet.
+Preferring "no reappearance" would mean that no MoQT name ever starts after a gate. A further wait would only move T.
+A model reviewer did not accept this as a proof: no reappearance ranks above a timely start, and a listing or TRACK_STATUS could help a client that answers from its application's state.
 
 **A group below the log's first** (`TestMoQTGroupBelowTheFirstIsDelivered`). A viewer requests a log from its start on. Nothing was built, for these reasons:
 

@@ -1,6 +1,6 @@
 # A very large table expires in one round
 
-**Found** by the fixer of the herd of publishers, who then killed all 600 of them: another tenant had no frame for 3.3 s, and one of its starts took 4.7 s.
+**Found** after the fix for a herd of publishers, by killing all 600 of them: another tenant had no frame for 3.3 s, and one of its starts took 4.7 s.
 
 **Cause.** All 1.5 million leases expired in one round, at about 2 µs each.
 
