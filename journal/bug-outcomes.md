@@ -227,7 +227,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | --- | --- | --- |
 | L3, K7 (false ends of 1,000 relays) | Fixed | A starved event loop changes its processor. `production-1000` had no false end, stale name or reappearance with four new seeds, two each on `tiered` and `regional`; 3.4 to 10.1 million starts were late. `TestLoopIsStarvedOnlyWhileItIsOverdueAndWaitsForAProcessor`; [the runs](processor-migration.md). `dense` was not run, and stays open. |
 | K2, `review` A3 | Open, much rarer | A late relay holds the starts of a contested backlog. Three new seeds pass on 32 idle cores, where 175739a4 had 381,150 and 1,982 false ends. A first run on untouched memory had 1,374, and one on a slower machine 2,721. `TestLateClaimOfABacklogEndsNoName`; expected failure `TestNameThatStartsBeforeItsBacklogShowsRestartsInTime`; [the entry](held-starts.md). |
-| New: one slow link holds all starts (a regression of that hold) | Open, not attempted | [The runs](held-starts.md#one-slow-link-holds-all-starts); no test |
+| New: one slow link holds all starts (a regression of that hold) | Open, not attempted | [The runs](held-starts.md#one-slow-link-holds-all-starts); `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin` |
 | L4, K14 | Not reproduced (false ends); stale names open | `uneven-storm --cpu-load 64` on 32 cores: no false end in five runs, nor in two of 175739a4. One run had 75 stale names, probably by a stall of the lab's observers, and one name that restarted twice; neither is traced. [The runs](processor-migration.md#results). |
 | K82; false ends in the cold table with 2 million subscriptions | One cause fixed in the lab; open beside a host that loses over a third of its CPU time | On 16 hosts `uneven-storm` still had 51,080 and 415,284 false ends in its cold table (late takeovers; publishers marked silent at starved origins), and 1 and 6 lost frames; [the runs](lab-production-scale.md#after-the-fixes-for-false-ends). The lab dated publishers before it dialed them. 30 relays: 3,908 false ends, then 0. `TestPreloadIssuesDedicatedPublishersAtTheRateOfItsDials`; [the entry](bugs/lab-dates-publishers-before-their-dial.md). A model reviewer who had not written that change found the lab as strict. |
 | Late standby after two takeovers | Fixed | `TestTakeoverDoesNotHideTheStartOfAStandbyAtItsTimeout`; the tester's script was not kept. |

@@ -109,3 +109,18 @@ func TestNameThatStartsBeforeItsBacklogShowsRestartsInTime(t *testing.T) {
 	require.Equal(t, m.newer.ID, m.edge.FindAnnounced("local").GetOriginID())
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin(t *testing.T) {
+	const startTimeout = 3 * time.Second
+	m := startBacklog(t, backlogLateness, "contested", 0)
+	runLateTicks(m.Mesh, backlogLateness, time.Second)
+	m.other.Publish("uncontested")
+	runLateTicks(m.Mesh, backlogLateness, startTimeout)
+	var violation error
+	if m.edge.FindAnnounced("uncontested") == nil {
+		violation = errors.New("an uncontested name of another link has not started after 3 s")
+	}
+	runLateTicks(m.Mesh, backlogLateness, 16*time.Second)
+	require.NotNil(t, m.edge.FindAnnounced("uncontested"))
+	testsupport.ExpectFailure(t, violation)
+}
