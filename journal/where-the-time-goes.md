@@ -161,6 +161,18 @@ Except for `peak-region-cut`, the other runs are of 7e37c11b.
 The medians of `announce` are 7 and 9% worse, within the range of 0.4. All others are equal or better.
 During a storm on a contended core, batching delays frames: through 8 relays, the p50 and p99 were 203 and 241 ms, against 128 and 139 at cd6d6e41 (a model tester's run).
 
+## After the fixes at the limits
+
+`uneven-storm` on `tiered` with the seeds 7101 to 7103, alternating under one lab, on another machine of 32 cores. All six runs passed.
+
+| Build | Starts beside ends, p99 over the floor | Ends beside starts | CPU time of that phase, s | Median RSS, MiB |
+| --- | --- | --- | --- | --- |
+| 98b8a22e | 6.9, 9.8, 6.1 | 2.2, 2.1, 1.9 | 122, 122, 123 | 46.5 |
+| 175739a4 | 8.8, 4.4, 5.2 | 2.2, 1.9, 1.9 | 121, 120, 124 | 43.8 |
+
+Neither build reached the 1.7 above, and the ranges overlap. The steady load took 5.9 cores there instead of 4.3, so the storm probably saturates that machine; this was not traced.
+On a third machine, a build with most of these fixes had 2.1, 2.2 and 1.7, against 3.2, 1.4 and 1.9.
+
 ## On several machines
 
 One machine cannot answer two questions, since its relays share all cores and it holds few subscriptions:
