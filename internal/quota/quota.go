@@ -119,6 +119,7 @@ type Session struct {
 	ledger     *Ledger
 	credential string
 	accounts   [scopeCount]*account
+	isExcess   bool
 	isClosed   bool
 	heldBytes  atomic.Int64
 }
@@ -139,7 +140,9 @@ func (l *Ledger) OpenSession(credential string) (*Session, *Refusal) {
 func (l *Ledger) OpenExcessSession(credential string) *Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.openSessionLocked(credential)
+	s := l.openSessionLocked(credential)
+	s.isExcess = true
+	return s
 }
 
 func (l *Ledger) openSessionLocked(credential string) *Session {
@@ -155,14 +158,10 @@ func (l *Ledger) openSessionLocked(credential string) *Session {
 	return s
 }
 
-// IsExcess reports whether the session's credential or relay has more sessions than its limit.
-func (s *Session) IsExcess() bool {
-	s.ledger.mutex.Lock()
-	defer s.ledger.mutex.Unlock()
-	return s.checkLimitsLocked(resourceSessions, 0) != nil
-}
+// IsExcess reports whether OpenExcessSession has returned s.
+func (s *Session) IsExcess() bool { return s.isExcess }
 
-// CloseIfExcess closes the session and returns the exceeded limit if IsExcess holds.
+// CloseIfExcess closes the session and returns the limit if its credential or relay has more sessions than that.
 func (s *Session) CloseIfExcess() *Refusal {
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()

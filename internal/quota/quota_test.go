@@ -112,6 +112,16 @@ func TestCloseReleasesEverythingOnce(t *testing.T) {
 	assert.NotNil(t, second.Acquire(Subscriptions, 1))
 }
 
+func TestSessionWithinTheLimitDoesNotBecomeExcess(t *testing.T) {
+	limits := defaults
+	limits.MaxCredentialSessions = 1
+	ledger := NewLedger(limits)
+	admitted, excess := openSession(t, ledger, "a"), ledger.OpenExcessSession("a")
+	assert.False(t, admitted.IsExcess())
+	assert.True(t, excess.IsExcess())
+	assert.NotNil(t, excess.CloseIfExcess())
+}
+
 func TestLargestSettingsDoNotOverflow(t *testing.T) {
 	limits := defaults
 	limits.MaxSessionBroadcasts, limits.MaxSessionNameMiB, limits.MaxSessionAnnounceKiB, limits.CredentialPublishFactor = math.MaxInt, math.MaxInt, math.MaxInt, math.MaxInt

@@ -18,3 +18,6 @@ Three first attempts failed:
 Suspending the share for a relay's first lease would have been simpler, but a tenant whose excess had been refused would then fill the table at each restart.
 
 **What remains.** A live set does not name credentials, so such a tenant can take a part of the count from another that returns later. A publisher without a hop ID has no run, so with a standby it is still refused in a full table; its move is a restart anyway.
+Three publishers that start in one instant give the winner a further publication, so its second move is refused (`TestSimultaneousPublishersOfANameCanMoveTwiceInAFullTable`).
+
+A review of the last fix found that a session within the limit was checked, and could be closed, if another had been admitted beyond it before its handshake ended. The mark now belongs to the session (`TestSessionWithinTheLimitDoesNotBecomeExcess`).

@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // startLimitedPair returns two relays with a limit of 1,000 broadcasts, of which the first publishes 900 names.
@@ -87,6 +89,22 @@ func TestReviewReportsANameOnceForAllOfItsPublications(t *testing.T) {
 	}
 	table.Review()
 	require.Equal(t, len(names), counter.callCount)
+}
+
+func TestSimultaneousPublishersOfANameCanMoveTwiceInAFullTable(t *testing.T) {
+	m, first, second, _ := startLimitedPair(t)
+	publishAll := func(r *nodetest.Relay) (err error) {
+		for hopID := uint64(1); hopID <= 3; hopID++ {
+			err = cmp.Or(err, r.AddAuthenticatedPublisher("tenant", hopID).Session.Publish([]byte("x"), hopID))
+		}
+		m.AdvanceTime(time.Second)
+		return err
+	}
+	require.NoError(t, publishAll(first))
+	first.Publish(nodetest.GenerateNames(1000, first.Table.CountFreeCapacity())...)
+	m.AdvanceTime(time.Second)
+	require.NoError(t, publishAll(second))
+	testsupport.ExpectFailure(t, publishAll(second))
 }
 
 func TestEachPublisherOfANameCanMoveTwiceInAFullTable(t *testing.T) {
