@@ -20,7 +20,8 @@ const closePollInterval = 5 * time.Millisecond
 const withdrawalTimeout = 200 * time.Millisecond
 
 // Close ends the client's broadcasts, makes Watch and Subscribe return, and closes the connection. Before that, it waits
-// for the relay to receive the last frames of the subscribed tracks, unless they make no progress for 15 s. Shutdown reports the outcome.
+// for the relay to receive the last frames of the subscribed tracks, or for the viewers if the relay cannot keep those,
+// unless they make no progress for 15 s. Shutdown reports the outcome.
 func (c *Client) Close() {
 	c.stopClient()
 	defer c.closeSessions()
@@ -29,7 +30,9 @@ func (c *Client) Close() {
 }
 
 // Shutdown is Close with a result, and stops waiting when ctx is done. It fails if the relay has refused a name in the
-// current session, and with ErrFramesMissing if any frame of a subscribed track may not have reached a relay.
+// current session, with ErrDeliveryUnknown if no relay has acknowledged the last frames of a subscribed track, and with
+// ErrFramesMissing if a limit or a takeover has kept frames from a viewer. After nil, the viewers have the frames, or the
+// origin keeps them. A viewer of an unordered track that falls behind what the origin keeps causes no error.
 func (c *Client) Shutdown(ctx context.Context) error {
 	c.stopClient()
 	defer c.closeSessions()

@@ -42,7 +42,7 @@ type TrackWriter interface {
 
 // PublishOptions describe the tracks of a broadcast.
 type PublishOptions struct {
-	// IsOrdered makes subscribers get the groups in order and skip none. It suits
+	// IsOrdered makes subscribers get the groups in order, and skip none unless they set SubscribeOptions.MaxLatency. It suits
 	// data such as the lines of a log. Otherwise the newest group goes first, which suits live media.
 	IsOrdered bool
 }

@@ -63,8 +63,8 @@ func (o SubscribeOptions) makeViewerConfig(track media.Track) media.ViewerConfig
 // is unreachable for 15 s, and no other has started. It returns another error when the track is refused or
 // fails, the credentials do not grant name, ctx is done or the client stops.
 //
-// The calls are sequential. The frames of a group are in order, but a group can
-// overtake an earlier one after packet loss or a reroute. A subscriber that is 5 s behind, because of
+// The calls are sequential, and the frames of a group are in order. Unless the track has PublishOptions.IsOrdered, a group
+// can overtake an earlier one after packet loss or a reroute, and a subscriber that is 5 s behind, because of
 // its link or its handler, skips old groups. That is no error, and delays no other call.
 //
 // Subscribe follows name with an announce stream of its own unless a running Watch

@@ -30,7 +30,8 @@ type Event struct {
 // A publication ends within 5 s after its publisher has left, even if the relay fails
 // meanwhile, and then never starts again. A name that has ended starts again only once
 // a publisher has been heard since. A move to another relay, or a reconnection within
-// 2 s, causes no event for a broadcast that is still there. Neither does a move of its publisher.
+// 2 s, causes no event for a broadcast that is still there. Neither does a move of its publisher,
+// unless version 0.3 or an external relay is on its route. At a relay of another implementation the 5 s do not hold.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
 	prefix = v1.NormalizePath(prefix)
 	if err := v1.CheckPath(prefix); err != nil {
