@@ -10,9 +10,11 @@ import (
 type offer struct {
 	session        *Session
 	ranges         RangeSet
-	lacked         RangeSet // The part of ranges that has never arrived.
+	lacked         RangeSet // The part of ranges that has never arrived, or that restoreOfferedRanges requests again.
 	time           timing.Time
 	isAcknowledged bool
+	isRestored     bool // restoreOfferedRanges has run.
+	maxBytes       int  // If it is higher than Config.MaxLogBytes, it replaces that.
 }
 
 func (s *Session) handleOffer(message Offer) {
@@ -51,13 +53,36 @@ func (r *replica) reviewOffer() {
 		return
 	}
 	r.useTime = r.node.now
-	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 || r.needsPublisher() {
+	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 {
+		return
+	}
+	if r.needsPublisher() {
+		r.restoreOfferedRanges()
 		return
 	}
 	if o.isAcknowledged = true; !r.isTrimmed() {
 		r.pinIfPossible()
 	}
 	o.session.sendMessage(Acknowledgement{Track: r.track.key, Log: r.header.ID})
+}
+
+// restoreOfferedRanges fetches what a limit has evicted once a reader has stalled, so that the origin can pin the whole log.
+// The reader may be a crashed relay, for which the publisher would wait in vain, or one that is cut off and still needs the log.
+func (r *replica) restoreOfferedRanges() {
+	o := r.offer
+	isStalled := func(d *reader) bool {
+		return d.needsAllRecords() && r.track.isDue(d.progressTime+maxAcknowledgementDelay)
+	}
+	if o.isRestored {
+		o.maxBytes = 0 // That has not sufficed.
+	} else if maxBytes := r.getPinnableBytes(); maxBytes > r.getMaxBytes() && r.canRestore() && slices.ContainsFunc(r.readers, isStalled) {
+		o.isRestored, o.maxBytes, o.lacked = true, maxBytes, r.subtractKnown(o.ranges)
+	}
+}
+
+// canRestore reports whether the publisher has all records whose eviction prevents the acknowledgement.
+func (r *replica) canRestore() bool {
+	return !r.node.isDraining && r.isTrimmed() && len(r.listTrimmedRanges().Subtract(r.offer.ranges)) == 0
 }
 
 // needsPublisher reports whether a reader may yet request an offered record that the origin cannot guarantee.
@@ -89,13 +114,16 @@ func (r *replica) awaitsResumption() bool {
 	return mayResume && r.offer != nil && !r.offer.isAcknowledged && r.header.Properties.IsOrdered && r.node.isOriginOf(r.getLocation()) && r.isTrimmed()
 }
 
-// isTrimmed reports whether a limit has evicted any offered record, or recently one of an ordered log that its publisher has evicted too.
-func (r *replica) isTrimmed() bool {
+func (r *replica) isTrimmed() bool { return len(r.listTrimmedRanges()) > 0 }
+
+// listTrimmedRanges returns the offered records that a limit has evicted. After a recent
+// eviction from an ordered log, that includes those that its publisher has evicted too.
+func (r *replica) listTrimmedRanges() RangeSet {
 	due := r.offer.ranges
 	if r.header.Properties.IsOrdered && r.trimTime > r.endTime-Retention {
 		due = RangeSet{{Position{Group: r.header.FirstGroup}, Infinity}}
 	}
-	return r.subtractKnown(due).Overlaps(Range{End: r.trimmedEnd})
+	return r.subtractKnown(due).Intersect(RangeSet{{End: r.trimmedEnd}})
 }
 
 // needsAllRecords reports whether d skips nothing of an ended log, and lacks records or has readers that do.

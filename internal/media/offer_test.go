@@ -118,6 +118,47 @@ func TestPublisherFailsIfAStalledViewerNeedsWhatTheOriginHasEvicted(t *testing.T
 	})
 }
 
+func TestOriginRestoresATrimmedLogForAStalledSubscriber(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
+		h.limitLogBytes(10 * handoverObjectBytes)
+		h.origin.SetMaxBytes(8 * handoverObjectCount * handoverObjectBytes)
+		h.writeTrack()
+		h.advanceAndExit(maxAcknowledgementDelay + 3*RetryInterval)
+		require.Equal(h, ResultComplete, h.publisher.GetResult())
+		h.sendSlowly(sender, testStep)
+		h.requireDelivery()
+	})
+}
+
+func TestPublisherFailsIfATrimmedLogOfAStalledSubscriberCannotBePinned(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, _ *linkEnd) {
+		h.limitLogBytes(10 * handoverObjectBytes)
+		h.origin.SetMaxBytes(2 * handoverObjectCount * handoverObjectBytes)
+		h.writeTrack()
+		h.advanceAndExit(maxAcknowledgementDelay + SettleTimeout + 3*RetryInterval)
+		require.Equal(h, ResultUnknown, h.publisher.GetResult())
+	})
+}
+
+// The origin has the same input if a viewer still waits behind the silent relay, and then loses the evicted objects.
+func TestOrderedLogIsConfirmedLongAfterAViewerHasLeftItsCrashedRelay(t *testing.T) {
+	h := newHandover(t, 1, true, Preferences{})
+	h.addViewer(h.origin, h.publisher.publication, ViewerConfig{})
+	h.peerLink.isBlocked, h.peerLink.remote.isBlocked = true, true
+	h.viewer.Close()
+	h.limitLogBytes(10 * handoverObjectBytes)
+	h.publisher.writeGroups(int(2*Retention/testStep), handoverObjectBytes)
+	h.peerLink.closeLink(true)
+	h.advanceTime(Retention)
+	h.writeTrack()
+	h.advanceAndExit(SettleTimeout)
+	var violation error
+	if result := h.publisher.GetResult(); result != ResultComplete {
+		violation = fmt.Errorf("the result of the writer is %v, although its only viewer has every object", result)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
 func TestOriginKeepsAnAcknowledgedLogWhileItIsBeingRead(t *testing.T) {
 	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
 		h.writeTrack()
