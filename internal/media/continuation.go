@@ -110,12 +110,18 @@ func (c *cursor) limitSplicedLogs(predecessors []*cursor) {
 		first := slices.IndexFunc(b.entries, isObject) // It can follow a leading gap.
 		return !b.start.IsBefore(c.start) && first >= 0 && c.canReplaceGroupAt(&b.entries[first].Record)
 	})
+	first := Infinity
+	if c.splice != nil && c.start.Group < c.header.FirstGroup && c.passed.Contains(c.start) { // The publisher serves the missed groups.
+		first = c.start
+	} else if index >= 0 {
+		first = c.replica.blocks[index].start.GetGroupStart()
+	}
 	for _, earlier := range predecessors {
 		isNewer := slices.Index(c.viewer.history, earlier.progress) > slices.Index(c.viewer.history, c.progress) // The name has returned to a previous session.
-		if index < 0 || earlier.state != cursorReading || earlier.announcementNumber != c.announcementNumber || isNewer {
+		if earlier.state != cursorReading || earlier.announcementNumber != c.announcementNumber || isNewer {
 			continue
 		}
-		if first := c.replica.blocks[index].start.GetGroupStart(); getLater(first, earlier.start).IsBefore(earlier.limit) {
+		if getLater(first, earlier.start).IsBefore(earlier.limit) {
 			earlier.lost.Remove(Range{first, Infinity})
 			earlier.setLimit(first)
 			c.viewer.track.requestReview()

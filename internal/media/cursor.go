@@ -64,6 +64,7 @@ type progress struct {
 	lost            RangeSet
 	reportedLossEnd Position // Follows the ranges of all events of kind EventLoss.
 	remainder       RangeSet // What was pending when the last cursor settled.
+	settledAssumed  RangeSet // What it had taken assumed records for.
 	end             Record   // The RecordEnd, once it is taken.
 	// The next three fields are those of the last cursor.
 	lastAnnouncementNumber int
@@ -78,10 +79,13 @@ type progress struct {
 	endedPublications []Publication
 	splicedLog        LogID         // The unverified log that this one continues after a move, or 0.
 	splice            *objectSplice // It is nil unless the log is part of one.
+	rechecked         RangeSet      // Groups that it requests only because an earlier log of splice has assumed their end or absence.
 	nextLog           *LogHeader    // A later log of the same publisher, or nil.
 	notice            *clientNotice // Of a takeover. Its writer may have it. It may be nil.
 	// supersededNotices are earlier notices that have yet to be revoked.
 	supersededNotices []*clientNotice
+
+	hasRequestedMissedGroups bool
 }
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
@@ -209,6 +213,7 @@ func (c *cursor) abandonUnknownRanges() {
 func (c *cursor) settleWithResult() {
 	uncovered := c.pending.Subtract(c.passed)
 	uncovered.Remove(c.getOptionalRange())
+	uncovered.Remove(c.rechecked...)
 	result := ResultComplete
 	switch {
 	case c.lost.Overlaps(c.lostObject) || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
@@ -242,7 +247,7 @@ func (c *cursor) settleWith(outcome Event) {
 		if c.hasHead && c.end.Kind != RecordEnd && !c.precedesCompletion {
 			cause = departure{lingerEnd: cause.lingerEnd + announcementLinger, isDisplaced: true, head: c.limit}
 		}
-		c.remainder, c.pending = c.pending, nil
+		c.remainder, c.pending, c.settledAssumed = c.pending, nil, c.assumed
 		c.hasAssumption = c.hasAssumption || len(c.assumed.Subtract(RangeSet{c.end.Range})) > 0
 		c.detachFromReplica(cause)
 	}

@@ -62,6 +62,7 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 	c.pending.Remove(dropped...)
 	if !unavailable.HasObject && !unavailable.IsSkipped {
 		dropped.Remove(c.getOptionalRange())
+		c.keepAssumptions(&dropped)
 	}
 	kind := EventSkip
 	if !unavailable.IsSkipped {

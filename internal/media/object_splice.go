@@ -31,15 +31,18 @@ func (g *splicedGroup) addIDs(first, end uint64) {
 	g.ids.limitByMerging(MaxRanges)
 }
 
+// forgetGroupsBefore frees the ended groups that no further log is asked for.
+func (s *objectSplice) forgetGroupsBefore(end uint64) {
+	maps.DeleteFunc(s.groups, func(number uint64, g *splicedGroup) bool { return g.hasEnded && number < end })
+}
+
 // joinSplice makes p, the cursor's progress, continue previous by object ID.
 func (c *cursor) joinSplice(p, previous *progress) {
 	if previous.splice == nil {
 		previous.splice = &objectSplice{groups: map[uint64]*splicedGroup{}}
 	}
 	p.splice = previous.splice
-	newestGroup := previous.tail.endGroup - 1
-	maps.DeleteFunc(p.splice.groups, func(number uint64, g *splicedGroup) bool { return g.hasEnded && number < newestGroup })
-	if g := c.viewer.findSplicedGroup(p, newestGroup); g != nil { // The previous log can expire before this one has an object.
+	if g := c.viewer.findSplicedGroup(p, previous.tail.endGroup-1); g != nil { // The previous log can expire before this one has an object.
 		g.isCompared = false
 	}
 }
@@ -87,30 +90,6 @@ func (v *Viewer) findSplicedGroup(current *progress, number uint64) *splicedGrou
 	}
 	current.splice.groups[number] = g
 	return g
-}
-
-// requestMissedGroups asks for the groups before the cursor's start that the previous log has left incomplete, as
-// in an outage. It is called once that log has had its turn, since the publisher may refuse what the viewer has had.
-func (c *cursor) requestMissedGroups() {
-	previous := c.viewer.findProgress(c.splicedLog)
-	if c.splice == nil || previous == nil || !c.header.IsPartial || c.state != cursorReading {
-		return
-	}
-	missed := previous.lost.Intersect(RangeSet{{Position{Group: previous.tail.endGroup - 1}, Infinity}})
-	missed.Add(previous.end.Range)
-	missed.Add(previous.remainder...)
-	for _, other := range c.viewer.cursors {
-		if other.progress == previous {
-			missed.Add(other.pending...)
-		}
-	}
-	for _, r := range missed.Intersect(RangeSet{{End: c.start}}) {
-		if r.Start = r.Start.GetGroupStart(); r.End.Index > 0 {
-			r.End = r.End.GetNextGroup()
-		}
-		c.addRanges(r)
-		c.start = getEarlier(c.start, r.Start)
-	}
 }
 
 // canReplaceGroupAt reports whether the viewer needs no earlier log from the group of first on. That is a record of the cursor's log.

@@ -123,7 +123,7 @@ func (s *Session) ResetSubscription(id SubscriptionID, code uint64) {
 }
 
 func (b *Subscription) isGroupPending(group uint64) bool {
-	return b.pending.Overlaps(Range{Position{Group: group}, Position{Group: group + 1}})
+	return b.pending.Overlaps(makeGroupRange(group))
 }
 
 func (b *Subscription) removeSubscription(cause departure) {

@@ -63,7 +63,11 @@ func (c *cursor) getSkipTime(blockedTime timing.Time) timing.Time {
 
 // isSilent reports whether no record, head or end of the log has arrived since the cursor ceased to be followed, or has interrupted a successor.
 func (c *cursor) isSilent() bool {
-	return (!c.hasHead || c.limit == Infinity) && c.interruptingObject.IsEmpty() && !c.replica.hasEnded() && c.replica.arrivalTime <= c.leaveTime
+	hasInput := c.replica.arrivalTime > c.leaveTime
+	if c.splice != nil { // Its records can have waited behind the log of an earlier move.
+		hasInput = c.canTakeRecord() || c.replica.getInputTime() > c.leaveTime
+	}
+	return (!c.hasHead || c.limit == Infinity) && c.interruptingObject.IsEmpty() && !c.replica.hasEnded() && !hasInput
 }
 
 // canSkipRest reports whether only the consumer delays the cursor, and allows skips.

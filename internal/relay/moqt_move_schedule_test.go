@@ -34,8 +34,10 @@ const (
 type movedTrack struct {
 	draft                  *moqt.Draft
 	groupSize, idStep      int
+	groupStep              int
 	subgroupCount          int
-	lag                    time.Duration // Of the second subgroup. It is less than a group, whose end the origin could otherwise assume too early.
+	lag                    time.Duration // Of the second subgroup.
+	moveInterval           time.Duration
 	usesPublish, hasFetch  bool
 	statesGroupEnd         bool
 	outage, overlap, delay time.Duration // Those between two sessions, and that of the first move.
@@ -59,13 +61,23 @@ func generateMovedTrack(random *rand.Rand) *movedTrack {
 	} else {
 		track.outage = pickElement(random, 0, 1500*time.Millisecond)
 	}
+	track.groupStep, track.moveInterval = 1, 4550*time.Millisecond
+	return track
+}
+
+// generateIrregularTrack adds unused group IDs, a lag of several groups, and moves in quick succession.
+func generateIrregularTrack(random *rand.Rand) *movedTrack {
+	track := generateMovedTrack(random)
+	track.groupSize, track.groupStep = pickElement(random, 2, 4, 10), pickElement(random, 1, 2, 1000)
+	track.lag = pickElement(random, 0, 250*time.Millisecond, 450*time.Millisecond, 1200*time.Millisecond)
+	track.moveInterval = track.outage + time.Duration(100+random.IntN(3000))*time.Millisecond
 	return track
 }
 
 func (m *movedTrack) makeObject(number int) moqt.Object {
 	index := number % m.groupSize
 	return moqt.Object{
-		Location: moqt.Location{Group: uint64(number / m.groupSize), Object: uint64(index * m.idStep)},
+		Location: moqt.Location{Group: uint64(number / m.groupSize * m.groupStep), Object: uint64(index * m.idStep)},
 		Subgroup: uint64(index % m.subgroupCount), Payload: []byte(strconv.Itoa(number)),
 	}
 }
@@ -141,7 +153,7 @@ func (m *movedTrack) connectPublisher(t *testing.T, origin *testRelay) (leave fu
 			m.sendFetched(request.Session, message.RequestID, (first-1)/m.groupSize*m.groupSize, first)
 		default:
 			filter := message.Parameters.Filter
-			m.sendFetched(request.Session, message.RequestID, int(filter.Start.Group)*m.groupSize, int(filter.End.Group+1)*m.groupSize)
+			m.sendFetched(request.Session, message.RequestID, (int(filter.Start.Group)+m.groupStep-1)/m.groupStep*m.groupSize, (int(filter.End.Group)/m.groupStep+1)*m.groupSize)
 		}
 	}
 	p := dialMoQT(t, origin.GetClientAddress(), moqtclient.Options{Draft: m.draft, Setup: []moqt.Pair{movingHopID}, OnRequest: serveRequest})
@@ -253,7 +265,10 @@ func (m *movedTrack) checkViewer(t *testing.T, version string, v *movedTrackView
 		}
 	}
 	// Only consecutive IDs show that two logs without a fill adjoin.
-	isRecoverable := m.hasFetch || m.overlap > 0 && m.idStep == 1
+	isRecoverable := m.hasFetch || m.overlap > m.lag && m.idStep == 1
+	if version == "moq-lite" && m.subgroupCount > 1 && (m.lag > 250*time.Millisecond || m.lag > time.Duration(m.groupSize)*movedObjectInterval) {
+		isRecoverable = false // Its group cannot be reopened after an assumed end.
+	}
 	if v.err == nil || isRecoverable {
 		assert.Empty(t, missing, "%s lacks objects, and has the result %v", version, v.err)
 	}
@@ -263,12 +278,20 @@ func (m *movedTrack) checkViewer(t *testing.T, version string, v *movedTrackView
 }
 
 func TestMovesOfAMoQTPublisherLoseNoObjectSilently(t *testing.T) {
+	runMoveSchedules(t, generateMovedTrack)
+}
+
+func TestMovesOfAnIrregularMoQTTrackLoseNoObjectSilently(t *testing.T) {
+	runMoveSchedules(t, generateIrregularTrack)
+}
+
+func runMoveSchedules(t *testing.T, generateTrack func(*rand.Rand) *movedTrack) {
 	seeds := map[string]uint64{}
 	for seed := range uint64(*moqtMoveCount) {
 		seeds[fmt.Sprint("seed ", seed)] = seed
 	}
 	runVirtualCases(t, seeds, func(t *testing.T, seed uint64) {
-		track := generateMovedTrack(rand.New(rand.NewPCG(seed, 0)))
+		track := generateTrack(rand.New(rand.NewPCG(seed, 0)))
 		t.Logf("schedule: %s %+v", track.draft.Protocol, *track)
 		relays := versionMixes["alternating"].startRelays(t, "edge", "first", "second", "third")
 		for _, origin := range relays[1:] {
@@ -279,7 +302,7 @@ func TestMovesOfAMoQTPublisherLoseNoObjectSilently(t *testing.T) {
 		leave := track.connectPublisher(t, relays[1])
 		viewers := startMovedTrackViewers(t, relays[0])
 		for index, origin := range relays[2:] {
-			time.Sleep(time.Until(track.startTime) + track.delay + time.Duration(index)*4550*time.Millisecond)
+			time.Sleep(time.Until(track.startTime) + track.delay + time.Duration(index)*track.moveInterval)
 			time.AfterFunc(track.overlap, leave)
 			time.Sleep(track.outage)
 			leave = track.connectPublisher(t, origin)

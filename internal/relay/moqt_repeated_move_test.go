@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -69,5 +68,5 @@ func TestLaggingMoQTSubgroupOfConsecutiveGroupsSurvivesTwoMoves(t *testing.T) {
 }
 
 func TestLaggingMoQTSubgroupOfSparseGroupsSurvivesTwoMoves(t *testing.T) {
-	testsupport.ExpectFailure(t, findLossAfterTwoMoves(t, 1000))
+	require.NoError(t, findLossAfterTwoMoves(t, 1000))
 }
