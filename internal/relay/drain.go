@@ -63,16 +63,19 @@ func (r *Relay) Drain() error {
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
 	herd := observeDepartures(clients)
 	moves, deadline := r.sendGoaways(clients, clientTimeout, moveDuration), startTime.Add(maxProlongedDuration)
+	waitForLeavingClients := func(deadline time.Time) {
+		if moves.waitForMoves(deadline); !isShort {
+			herd.waitForDepartures(deadline)
+		}
+	}
 	if clientTimeout = r.waitForDrainTimeout(clients, startTime); clientTimeout > 0 {
-		moves.waitForMoves(deadline.Add(-minHandoverDuration)) // Until the handover, the relay serves its clients in full.
+		waitForLeavingClients(deadline.Add(-minHandoverDuration)) // Until the handover, the relay serves its clients in full, and accepts links.
 	}
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
 	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0)
 	if clientTimeout > 0 {
 		waitForClients(clients, moveDuration-time.Since(startTime), nil)
-		if moves.waitForMoves(deadline); !isShort {
-			herd.waitForDepartures()
-		}
+		waitForLeavingClients(deadline)
 		r.waitForBacklogs(deadline)
 	}
 
@@ -91,7 +94,6 @@ func (r *Relay) leaveTreesIfOrigin() {
 	r.lockAndAdvance()
 	defer r.unlockAndRun()
 	if r.node.Table.GetStatistics().LocalCount > 0 {
-		r.isDraining = true
 		r.node.Table.LeaveTrees()
 	}
 }

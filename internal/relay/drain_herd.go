@@ -52,18 +52,15 @@ func (h *departingHerd) countDeparture(isGoPackage bool) {
 	}
 }
 
-func (h *departingHerd) getRemainingTime() time.Duration {
+func (h *departingHerd) isLeaving() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.departureCount == len(h.clients) {
-		return 0
-	}
-	return min(time.Until(h.stepTime.Add(herdTimeout)), maxProlongedDuration-time.Since(h.startTime))
+	return h.departureCount < len(h.clients) && time.Since(h.stepTime) < herdTimeout
 }
 
-// waitForDepartures returns once all clients have left, or they leave only slowly.
-func (h *departingHerd) waitForDepartures() {
-	for h.getRemainingTime() > 0 {
+// waitForDepartures returns once all clients have left or they leave only slowly, or at deadline.
+func (h *departingHerd) waitForDepartures(deadline time.Time) {
+	for h.isLeaving() && time.Now().Before(deadline) {
 		time.Sleep(drainPollInterval)
 	}
 }

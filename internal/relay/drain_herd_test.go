@@ -44,7 +44,7 @@ func TestDrainLastsWhileAHerdIsLeaving(t *testing.T) {
 			}
 			herd := observeDepartures(clients)
 			time.Sleep(startDelay)
-			herd.waitForDepartures()
+			herd.waitForDepartures(startTime.Add(maxProlongedDuration))
 			require.InDelta(t, test.endTime, time.Since(startTime), float64(2*drainPollInterval), name)
 		})
 	}
@@ -69,7 +69,7 @@ func TestDrainWaitsForAHerdOfGoClientsThatShowsLate(t *testing.T) {
 			}
 			herd := observeDepartures(clients)
 			time.Sleep(maxMoveDuration)
-			herd.waitForDepartures()
+			herd.waitForDepartures(startTime.Add(maxProlongedDuration))
 			require.InDelta(t, test.endTime, time.Since(startTime), float64(test.interval+drainPollInterval), name)
 		})
 	}

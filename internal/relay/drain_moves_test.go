@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -62,8 +63,12 @@ func (m blockedMove) dialClient(t *testing.T, movingCount *atomic.Int64) *client
 
 func (m blockedMove) startDrain(t *testing.T) <-chan error {
 	require.NoError(t, m.fallback.SetCordoned(true))
+	return m.draining.startDrain()
+}
+
+func (r *testRelay) startDrain() <-chan error {
 	result := make(chan error, 1)
-	go func() { result <- m.draining.Drain() }()
+	go func() { result <- r.Drain() }()
 	return result
 }
 
@@ -129,5 +134,54 @@ func TestClientsWithoutAnotherRelayDoNotProlongADrain(t *testing.T) {
 		startTime := time.Now()
 		require.NoError(t, draining.Drain())
 		assert.Less(t, time.Since(startTime), 3*time.Second)
+	})
+}
+
+// checkNameOutlastsNeighborRestart calls startDrain, whose drain must last for over 11 s.
+func checkNameOutlastsNeighborRestart(t *testing.T, draining *testRelay, isDialer bool, startDrain func(*testing.T) <-chan error) <-chan error {
+	neighbor, edge := startRelay(t, "neighbor"), startRelay(t, "edge")
+	if linkPath(t, neighbor, edge); isDialer {
+		linkPath(t, draining, neighbor)
+	} else {
+		linkPath(t, neighbor, draining)
+	}
+	draining.publishNames("", "x")
+	observer := edge.observeAll()
+	observer.waitForEvents("x", active)
+
+	result := startDrain(t)
+	time.Sleep(5 * time.Second)
+	neighbor.killRelay()
+	neighbor.startSuccessor()
+	time.Sleep(timing.Lease + time.Second)
+	assert.Empty(t, result)
+	assert.Equal(t, []string{active}, observer.getEvents("x"))
+	return result
+}
+
+func TestDrainThatAMoveProlongsLinksToARestartedNeighbor(t *testing.T) {
+	runVirtualCases(t, map[string]bool{"the draining relay dials": true, "the neighbor dials": false}, func(t *testing.T, isDialer bool) {
+		m := prepareBlockedMove(t)
+		m.dialClient(t, &atomic.Int64{})
+		result := checkNameOutlastsNeighborRestart(t, m.draining, isDialer, m.startDrain)
+		require.NoError(t, m.fallback.SetCordoned(false))
+		require.NoError(t, <-result)
+	})
+}
+
+func TestDrainThatAHerdProlongsLinksToARestartedNeighbor(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const tailCount = 16
+		draining := startRelay(t, "draining", withDrainTimeout(2*time.Second))
+		clients := make([]*testClient, relay.HerdStepCount+tailCount)
+		for index := range clients {
+			clients[index] = connectClient(t, draining.GetClientAddress())
+		}
+		require.NoError(t, <-checkNameOutlastsNeighborRestart(t, draining, true, func(*testing.T) <-chan error {
+			for index, c := range clients {
+				time.AfterFunc(time.Duration(max(1, index-relay.HerdStepCount))*time.Second, c.Close)
+			}
+			return draining.startDrain()
+		}))
 	})
 }

@@ -25,3 +25,6 @@ func (r *Relay) DelayClientLoops(duration time.Duration) {
 
 // MoveWindowSize is the number of clients without names that a drain moves at once.
 const MoveWindowSize = moveWindowSize
+
+// HerdStepCount departures prolong a drain.
+const HerdStepCount = herdStepCount
