@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -123,4 +125,26 @@ func TestRelayAwaitsItsSourceAndKeepsTheLastGoodContent(t *testing.T) {
 	status, err := json.Marshal(r.getStatus())
 	require.NoError(t, err)
 	assert.NotContains(t, string(status)+r.log.String(), "secret")
+}
+
+func TestDrainingRelayFollowsItsSourceAfterItsReplacementHasLinked(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		sourcePath := filepath.Join(t.TempDir(), "fleet.toml")
+		require.NoError(t, os.WriteFile(sourcePath, []byte("version = 1"), 0o600))
+		neighbor := startRelay(t, "neighbor")
+		draining := startRelay(t, "replaced", withDrainTimeout(time.Minute), func(options *relay.Options) { options.Settings.Source = sourcePath })
+		linkPath(t, draining, neighbor)
+		draining.publishNames("first", "x")
+		draining.observeAll().waitForActiveCount(1)
+		var drain sync.WaitGroup
+		defer drain.Wait()
+		drain.Go(func() { assert.NoError(t, draining.Drain()) })
+		draining.waitForState(admin.StateDraining)
+		startRelay(t, "replaced").dialPeers(neighbor)
+		time.Sleep(3 * time.Second)
+
+		require.NoError(t, os.WriteFile(sourcePath, []byte("block = ['x']\nversion = 1"), 0o600))
+		time.Sleep(time.Duration(draining.settings.SourceInterval))
+		assert.Equal(t, admin.RouteBlocked, draining.getRoute("x").State)
+	})
 }

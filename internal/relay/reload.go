@@ -23,7 +23,10 @@ var errAwaitingSource = errors.New("the relay has not loaded its source yet")
 
 // settingsState orders the changes of settings, which come from reloads and from sources. Its mutex precedes Relay.mutex.
 type settingsState struct {
-	mutex         sync.Mutex
+	mutex sync.Mutex
+	// sourceContext ends at Close, so that a draining relay still applies blocks and revocations.
+	sourceContext context.Context
+	stopSources   context.CancelFunc
 	stopFollowing context.CancelFunc
 	blockedNames  []string
 }
@@ -39,6 +42,10 @@ func (r *Relay) Reload(settings config.Settings) error {
 	keys, err := config.LoadKeyMaterial(settings, r.credentials.GetCredentials())
 	if err != nil {
 		return err
+	}
+	needsAdminRestart := settings.AdminListen != initial.AdminListen || settings.AdminWrite != initial.AdminWrite || settings.AdminTLS != initial.AdminTLS
+	if needsAdminRestart && !initial.AdminTLS && len(keys.AdminTokens) == 0 {
+		keys.AdminTokens = r.keyMaterial.Load().AdminTokens // What replaces them applies only after a restart.
 	}
 	resetKey, err := keys.Credentials.DeriveStableSecret(clientResetPurpose)
 	if err != nil {
@@ -58,8 +65,7 @@ func (r *Relay) Reload(settings config.Settings) error {
 	r.followSources(sources, keys)
 	r.setExternalNames(settings.ExternalPeers)
 	r.setPolicy(settings.Policy)
-	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || settings.AdminListen != initial.AdminListen ||
-		settings.AdminWrite != initial.AdminWrite || settings.AdminTLS != initial.AdminTLS || settings.Protocol != initial.Protocol ||
+	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || needsAdminRestart || settings.Protocol != initial.Protocol ||
 		settings.NoTransit != initial.NoTransit || settings.DNSServer != initial.DNSServer || settings.Limits != initial.Limits {
 		r.logger.Warn("changes of the listen addresses, admin-write, admin-tls, the protocol, no-transit, dns-server and the limits take effect after a restart")
 	}
@@ -85,7 +91,7 @@ func (r *Relay) followSources(sources *source.Set, keys config.KeyMaterial) {
 		r.settings.stopFollowing()
 	}
 	var ctx context.Context
-	ctx, r.settings.stopFollowing = context.WithCancel(r.dialContext)
+	ctx, r.settings.stopFollowing = context.WithCancel(r.settings.sourceContext)
 	r.sources.Store(sources)
 	r.settings.mutex.Unlock()
 	r.applySources()
