@@ -29,8 +29,8 @@ type Policy struct {
 	// Keys verify tokens.
 	Keys         KeySet
 	TokenParties TokenParties
-	// OnUnknownKey, if set, says that Keys follow a URL. It is called for a token that none of them has signed, and must not block.
-	OnUnknownKey func()
+	// OnUnknownKey, if set, says that Keys follow a URL. It is called with the key ID of a token that none of them has signed, and must not block.
+	OnUnknownKey func(keyID string)
 	// AnonymousPut and AnonymousGet are the prefixes granted without credentials.
 	AnonymousPut, AnonymousGet []string
 	// DeniedSubjects are the names of client certificates, and the sub claims of tokens, that are refused. They are sorted.
@@ -133,8 +133,8 @@ func (p *Policy) checkSubject(subject string) error {
 
 func (p *Policy) grantToken(root, token string) (Grant, *Key, error) {
 	grant, key, err := p.Keys.verifyToken(token, p.TokenParties, time.Now())
-	if errors.As(err, new(signatureError)) && p.OnUnknownKey != nil {
-		p.OnUnknownKey()
+	if unsigned, isUnsigned := errors.AsType[signatureError](err); isUnsigned && p.OnUnknownKey != nil {
+		p.OnUnknownKey(unsigned.keyID)
 	}
 	if err != nil {
 		return Grant{}, nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)

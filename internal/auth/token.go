@@ -107,11 +107,14 @@ func (keys KeySet) verifyToken(token string, parties TokenParties, now time.Time
 			return grant, key, nil
 		}
 	}
-	return Grant{}, nil, cmp.Or(claimsErr, error(signatureError{signatureErr}))
+	return Grant{}, nil, cmp.Or(claimsErr, error(signatureError{signatureErr, header.KeyID}))
 }
 
 // signatureError says that no key of a set has signed a token.
-type signatureError struct{ error }
+type signatureError struct {
+	error
+	keyID string
+}
 
 // checkTokenType refuses a JWT that was signed for another purpose (RFC 8725, 3.11).
 func checkTokenType(header jose.Header) error {

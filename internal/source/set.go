@@ -22,9 +22,8 @@ const (
 	maxRedirects   = 5
 	// refreshTimeout is how long a reload, which may revoke something, waits for the sources that it has already.
 	refreshTimeout = time.Second
-	// keyInterval is how often a JWKS URL is polled. A token with an unknown key causes a poll at most every minKeyInterval.
-	keyInterval    = 5 * time.Minute
-	minKeyInterval = 10 * time.Second
+	// keyInterval is how often a JWKS URL is polled.
+	keyInterval = 5 * time.Minute
 	// firstRetryInterval applies until a source has been loaded, and retryInterval after any later failure.
 	firstRetryInterval = time.Second
 	retryInterval      = 10 * time.Second
@@ -40,7 +39,7 @@ type Set struct {
 	// inherited are those that an earlier Set has polled.
 	inherited  []*source
 	client     *http.Client
-	keyLimiter *rate.Limiter
+	keyLimiter *keyLimiter
 	// reconnection closes the connections of client.
 	reconnection rate.Sometimes
 }
@@ -49,7 +48,7 @@ type Set struct {
 // failure or refreshTimeout, which is no error. The Set is valid even with an error.
 // A poll that ctx ends is no error: FollowSources repeats it.
 func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMaterial, previous *Set) (*Set, error) {
-	s := &Set{settings: settings, keys: keys, client: newClient(keys), keyLimiter: rate.NewLimiter(rate.Every(minKeyInterval), 1)}
+	s := &Set{settings: settings, keys: keys, client: newClient(keys), keyLimiter: newKeyLimiter()}
 	s.reconnection.Interval = maxConnectionAge
 	var polls sync.WaitGroup
 	errs := make([]error, 1+len(settings.TokenKeys))
@@ -185,8 +184,8 @@ func (s *source) requestPoll() {
 }
 
 // refreshKeys is called for a token that no key has signed, since its issuer may have rotated them.
-func (s *Set) refreshKeys() {
-	if s.keyLimiter.Allow() {
+func (s *Set) refreshKeys(keyID string) {
+	if s.keyLimiter.allowPoll(keyID) {
 		for _, polled := range s.sources {
 			if status, _ := polled.getState(); status.Setting == SettingTokenKey {
 				polled.requestPoll()
