@@ -189,7 +189,7 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 		}
 		if event.Cause == events.CauseDeparture {
 			d.applyDeparture(event.Name, e, changed, now)
-		} else if event.Cause == events.CauseTakeover && e.live.equals(changed.publication) {
+		} else if event.Cause == events.CauseTakeover && e.live.equals(changed.publication) && e.isFollowedBy(&previous) {
 			d.outputEnd(event.Name, e, changed, now) // The successor's evidence follows this end, but not a later one.
 		}
 	}

@@ -163,6 +163,25 @@ func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
 			},
 			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover", "end x 1 departure", "wait 1s", "wait 9s"},
 		},
+		"a late relay repeats a takeover whose failover is live": {
+			[]string{
+				"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover", "wait 1s",
+				"b: end x 1 takeover", "b: start x 2 takeover", "b: end x 2 departure", "b: start x 1 failover", "wait 9s",
+			},
+			[]string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover", "wait 1s", "wait 9s"},
+		},
+		"a stalled stream repeats two such takeovers": {
+			[]string{
+				"b: pause", "end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover",
+				"end x 1 takeover", "start x 3 takeover", "end x 3 departure", "wait 100ms", "start x 1 failover", "wait 1s", "b: lag 1100ms",
+				"b: end x 1 takeover", "b: start x 2 takeover", "b: end x 2 departure", "b: start x 1 failover",
+				"b: end x 1 takeover", "b: start x 3 takeover", "b: end x 3 departure", "b: start x 1 failover", "wait 9s",
+			},
+			[]string{
+				"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover",
+				"end x 1 takeover", "start x 3 takeover", "end x 3 departure", "wait 100ms", "start x 1 failover", "wait 1s", "wait 9s",
+			},
+		},
 		"the departure of another publication ends nothing": {
 			[]string{"end x 1 takeover", "start x 2 takeover", "b: end x 1 departure", "wait 9s"}, []string{"end x 1 takeover", "start x 2 takeover", "wait 9s"},
 		},

@@ -83,6 +83,11 @@ type entry struct {
 
 func (e *entry) isLive() bool { return e.live.id != 0 }
 
+// isFollowedBy reports whether the stream of c has caught up with the last start of e.live. If not, its end of that publication is an earlier one.
+func (e *entry) isFollowedBy(c *claim) bool {
+	return c.stream != nil && e.gate.admitsClaim(c) && !c.stream.completeUntil.Before(e.startedAt)
+}
+
 // takeClaim removes the claim of s. The result is zero if there is none.
 func (e *entry) takeClaim(s *stream) (taken claim) {
 	if index := slices.IndexFunc(e.claims, func(c claim) bool { return c.stream == s }); index >= 0 {
