@@ -97,7 +97,7 @@ func (r *replica) needsPublisher() bool {
 		return len(d.pending.Intersect(evicted)) > 0 || hasExpiredStart && d.isFarBehind()
 	}
 	switch {
-	case len(r.readers) == 0 && !mayResume:
+	case len(r.readers) == 0 && !mayResume && !r.expectsRequest():
 		return false
 	case !isLeaving && !r.isTrimmed() && r.canPin() && !slices.ContainsFunc(r.readers, needsEvicted):
 		return false
@@ -105,6 +105,11 @@ func (r *replica) needsPublisher() bool {
 		return true // If they make no progress, the publisher gives up after SettleTimeout.
 	}
 	return !r.track.isDue(max(o.time, r.arrivalTime) + maxAcknowledgementDelay) // The others have exceeded their maximum latency by then.
+}
+
+// expectsRequest reports whether the first request of a viewer of an offered ordered log may still be in flight. It then schedules a review.
+func (r *replica) expectsRequest() bool {
+	return r.offer != nil && r.header.Properties.IsOrdered && !r.node.isDraining && !r.track.isDue(r.offer.time+RetryInterval)
 }
 
 // awaitsResumption reports whether an origin keeps the publisher of a trimmed ordered log for a subscriber that was interrupted.

@@ -271,7 +271,7 @@ func (r *replica) reviewState() {
 		d.limitPendingRanges()
 		r.useTime = r.node.now
 	}
-	if len(r.readers) == 0 && r.node.now >= r.departure.lingerEnd {
+	if len(r.readers) == 0 && r.node.now >= r.departure.lingerEnd && !r.expectsRequest() {
 		r.setPinnedBytes(0)
 	}
 	r.evictExpiredGroups()

@@ -76,7 +76,11 @@ func (r *replica) reviewSupply() {
 		r.upstream.cancelSubscription(interruption)
 	}
 	if r.upstream != nil && r.upstream.session != route.Session && len(needed) == 0 {
-		r.upstream.cancelSubscription(r.departure) // Otherwise two relays could keep each other subscribed.
+		cause := r.departure
+		if slices.ContainsFunc(r.readers, func(d *reader) bool { return d.isReadingEndedLog(now - SettleTimeout) }) {
+			cause = interruption // They may fetch evicted records on the next route.
+		}
+		r.upstream.cancelSubscription(cause) // Otherwise two relays could keep each other subscribed.
 	}
 	if r.upstream != nil {
 		r.upstream.requestRanges(slices.Clone(needed))

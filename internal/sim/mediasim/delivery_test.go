@@ -61,6 +61,14 @@ func TestRecordedSchedulesWithEvictions(t *testing.T) {
 	}
 }
 
+func TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing(t *testing.T) {
+	assert.Empty(t, evictionSetup.runSeed(425424).violations)
+}
+
+func TestRerouteBetweenTwoRefetchesKeepsThePublisher(t *testing.T) {
+	assert.Empty(t, evictionSetup.runSeed(1100004982).violations)
+}
+
 func TestSchedulesWithEvictionsConfirmNoLostObject(t *testing.T) {
 	runSchedules(t, evictionSetup, 1000)
 }

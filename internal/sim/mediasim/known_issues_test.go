@@ -27,10 +27,6 @@ func TestAssumedEndOfAMovedLogHidesNoObject(t *testing.T) {
 	testsupport.ExpectFailure(t, findViolations(t, makeReportCallSetup(t), 7013644, violationSilentLoss))
 }
 
-func TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing(t *testing.T) {
-	testsupport.ExpectFailure(t, findViolations(t, evictionSetup, 425424, violationFalseConfirmation))
-}
-
 // The viewer has taken a move for a takeover, so the writer ignores its notice. A relay then refuses its query for the moved log.
 func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
 	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
