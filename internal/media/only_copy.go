@@ -4,11 +4,20 @@ import (
 	"slices"
 )
 
-// IsSendingOnlyCopy reports whether the node is the origin of an ended log whose reader has made progress within Retention.
+// SetSending states whether the consumer, an adapter, has had its result but still sends the last objects to its subscriber.
+func (v *Viewer) SetSending(isSending bool) { v.isSending = isSending }
+
+// IsSendingOnlyCopy reports whether the node is the origin of an ended log whose reader has made progress
+// within Retention, or has finished within that time while its last objects have yet to arrive.
 func (n *Node) IsSendingOnlyCopy() bool {
-	hasProgress := func(d *reader) bool { return n.now-d.progressTime < Retention }
-	isSending := func(r *replica) bool {
-		return r.hasEnded() && r.isOnlyCopy() && slices.ContainsFunc(r.readers, hasProgress)
+	return slices.ContainsFunc(n.schedule, func(t *track) bool { return slices.ContainsFunc(t.replicas, (*replica).isSendingOnlyCopy) })
+}
+
+func (r *replica) isSendingOnlyCopy() bool {
+	if !r.hasEnded() || !r.node.isOriginOf(r.getLocation()) {
+		return false
 	}
-	return slices.ContainsFunc(n.schedule, func(t *track) bool { return slices.ContainsFunc(t.replicas, isSending) })
+	hasProgress := func(d *reader) bool { return r.node.now-d.progressTime < Retention }
+	isSending := func(v *Viewer) bool { return v.isSending && v.findProgress(r.header.ID) != nil }
+	return slices.ContainsFunc(r.readers, hasProgress) || !r.isStopped && slices.ContainsFunc(r.track.viewers, isSending)
 }

@@ -130,10 +130,8 @@ func TestSlowBacklogOfAReplacedLogIsPassedWhole(t *testing.T) {
 		successor.writeGroups(1, 1)
 		p.peerLink.remote.transferRecords(t, 1)
 	}
-	var violation error
-	if results := p.viewer.getReception().results; results[0] != ResultComplete {
-		require.Equal(t, []Result{ResultMissing}, results)
-		violation = errors.New("objects that arrive over 5 s after a successor's first are discarded")
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.Equal(t, []Result{ResultComplete}, p.viewer.getReception().results)
+	require.Empty(t, p.viewer.listEvents(EventLoss))
+	require.Empty(t, p.viewer.listEvents(EventSkip))
+	require.Len(t, p.viewer.listEvents(EventStart), 4, "the backlog must interrupt its successor once")
 }

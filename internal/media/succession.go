@@ -79,10 +79,15 @@ func (c *cursor) muteObjects() {
 	if c.canSkipRest() {
 		c.dropRanges(Unavailable{Ranges: c.pending.Intersect(c.replica.stored), IsSkipped: true})
 	}
-	// Only a backlog that is known and too slow gets no second turn.
 	hasStalled := c.state == cursorResolving || c.pending.IsUnbounded() || !c.canTakeRecord() && c.replica.node.now-c.replica.arrivalTime >= RetryInterval
-	c.isMuted, c.mayInterrupt = true, hasStalled && c.viewer.config.OutlastsAnnouncement
+	c.defersBacklog = !hasStalled && c.awaitsRecords() && c.viewer.config.OutlastsAnnouncement
+	c.isMuted, c.mayInterrupt = true, c.defersBacklog || hasStalled && c.viewer.config.OutlastsAnnouncement
 	c.viewer.notifyReady()
+}
+
+// awaitsRecords reports whether any pending position has yet to arrive for the first time.
+func (c *cursor) awaitsRecords() bool {
+	return len(c.replica.subtractKnown(c.pending).Subtract(c.replica.evicted)) > 0
 }
 
 // isFinalFailure reports whether the cursor's outcome ends a call of the Go package, which then needs no result of a muted log.
@@ -90,8 +95,10 @@ func (c *cursor) isFinalFailure() bool {
 	return c.outcome.Reason == EndFailed && !c.precedesCompletion && c.viewer.config.OutlastsAnnouncement
 }
 
-// isUndecided reports whether a muted cursor leaves its objects in the cache, because its log may yet turn out to be completed.
-func (c *cursor) isUndecided() bool { return c.isMuted && c.pending.IsUnbounded() }
+// isUndecided reports whether a muted cursor leaves its objects in the cache, because its log may yet turn out to be completed, or because of defersBacklog.
+func (c *cursor) isUndecided() bool {
+	return c.isMuted && (c.pending.IsUnbounded() || c.defersBacklog && c.state == cursorReading && c.awaitsRecords())
+}
 
 // discardSuccessors makes a completed log the viewer's last, even if a successor has overtaken it.
 func (c *cursor) discardSuccessors() {

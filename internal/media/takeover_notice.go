@@ -64,6 +64,14 @@ func (q Query) IsRevocation() bool {
 	return q.hasNoticeID() && (q.Log == revocationLog || q.Log == withdrawalLog)
 }
 
+// getSoughtLog returns the log whose writer q must reach.
+func (q Query) getSoughtLog() LogID {
+	if q.IsRevocation() {
+		return LogID(q.Via.Origin)
+	}
+	return q.Log
+}
+
 func getSharedNoticeID(id uint64) uint64 { return firstSharedNoticeID + id%sharedNoticeCount }
 
 // limitNotices returns question, with a shared ID if the track has too many queries.
@@ -106,6 +114,23 @@ func (c *cursor) handleTakeover(successor Publication) {
 		c.waiter.stopWaiting() // The writer would not learn of the takeover from an outstanding query.
 	}
 	c.successorID = cmp.Or(c.successorID, successor.ID)
+}
+
+// renewIgnoredNotice asks for the head again if the cursor has taken a move of its publisher
+// for a takeover, and one of later has taken over before it has resumed. See Writer.isForOwnMove.
+func (c *cursor) renewIgnoredNotice(later []*cursor) {
+	if c.notice == nil || c.viewer.isFinished || !hasPublication(c.replica.publications, Publication{ID: c.successorID}) {
+		return
+	}
+	isSuccessor := func(other *cursor) bool {
+		return other.announcementNumber > c.announcementNumber && !hasPublication(c.replica.publications, other.publication)
+	}
+	if index := slices.IndexFunc(later, isSuccessor); index >= 0 {
+		c.waiter.stopWaiting()
+		c.supersedeNotice()
+		c.successorID, c.hasHead = later[index].publication.ID, false
+		c.setLimit(c.viewer.end)
+	}
 }
 
 // supersedeNotice is called when the viewer no longer stops at the head that its notice has asked for.
@@ -216,7 +241,7 @@ func (w *Writer) isForOwnMove(notice takeoverNotice) bool {
 func (s *Source) handleRevocation(question Query) {
 	for _, w := range s.writers {
 		switch {
-		case w.replica.header.ID != LogID(question.Via.Origin) || w.replica.track.key != question.Track:
+		case w.replica.header.ID != question.getSoughtLog() || w.replica.track.key != question.Track:
 		case question.Log == withdrawalLog:
 			w.handleWithdrawal(question.Via.ID)
 		default:

@@ -321,11 +321,13 @@ func TestFailbackDoesNotHideAViewerOfAnEarlierVersionThatHasNotReturned(t *testi
 	testsupport.ExpectFailure(t, violation)
 }
 
-// finishLogAfterWithdrawal cancels one of two displaced viewers, and lets the other return.
-func finishLogAfterWithdrawal(t *testing.T, hasMoved bool) Result {
-	p := newTakeover(t, 2)
-	p.displaceViewers()
-	if hasMoved {
+// One of two displaced viewers is cancelled, and the other returns.
+func TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover(t *testing.T) {
+	for _, knowsLocation := range []bool{true, false} {
+		p := newTakeover(t, 2)
+		if p.displaceViewers(); !knowsLocation {
+			p.viewer.Close()
+		}
 		next, firstLink := p.addRelay(), p.publisher.link
 		p.publisher.moveTo(next, 3)
 		firstLink.closeLink(false)
@@ -334,19 +336,10 @@ func finishLogAfterWithdrawal(t *testing.T, hasMoved bool) Result {
 		p.viewer.SetAnnouncedAs(p.publisher.publication, 1)
 		p.edge.routeThrough(next)
 		p.advanceTime(RetryInterval)
+		p.displaced[0].cancelViewer()
+		p.advanceTime(2 * RetryInterval)
+		p.announceTo(p.displaced[1:], p.publisher.publication)
+		require.Equal(t, 4, p.displaced[1].getReception().objectCount)
+		require.Equal(t, ResultComplete, p.finishLog(), "knowsLocation=%t", knowsLocation)
 	}
-	p.displaced[0].cancelViewer()
-	p.advanceTime(2 * RetryInterval)
-	p.announceTo(p.displaced[1:], p.publisher.publication)
-	require.Equal(t, 4, p.displaced[1].getReception().objectCount)
-	return p.finishLog()
-}
-
-func TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover(t *testing.T) {
-	require.Equal(t, ResultComplete, finishLogAfterWithdrawal(t, false))
-	var violation error
-	if finishLogAfterWithdrawal(t, true) == ResultMissing {
-		violation = errors.New("the result of the writer is missing, because the withdrawal of a cancelled viewer went to its previous origin")
-	}
-	testsupport.ExpectFailure(t, violation)
 }

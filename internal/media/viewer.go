@@ -53,6 +53,7 @@ type Viewer struct {
 	readyTime         timing.Time // Node.getTimelyTime when isReady was last set.
 	isReady           bool        // OnReady has been called, and TakeEvent has not failed since.
 	isFinished        bool        // It is closed, or has had a completed log.
+	isSending         bool        // See SetSending.
 
 	// Most viewers read one log. Its state is in the viewer's own allocation, because a frame misses the cache and the TLB for each.
 	initialCursors  [1]*cursor
@@ -194,6 +195,7 @@ func (v *Viewer) reviewCursors() {
 		case cursorResolving:
 			c.reviewResolution()
 		case cursorReading:
+			c.renewIgnoredNotice(v.cursors[index+1:])
 			c.reviewReading()
 		}
 	}

@@ -150,6 +150,7 @@ func (d *downstream) reviewEnd() {
 	if now >= d.okDeadline && !d.isClosed {
 		d.sendOK(0, nil)
 	}
+	d.viewer.SetSending(e.hasResult && (len(d.output.groups) > 0 || e.confirmation == confirmationPending || d.report != nil))
 	endTime := timing.Infinity
 	if e.hasResult && len(d.output.groups) == 0 && !e.hasFIN && e.confirmation != confirmationPending {
 		endTime = d.getEndTime()

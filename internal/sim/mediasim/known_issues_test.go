@@ -27,12 +27,6 @@ func TestAssumedEndOfAMovedLogHidesNoObject(t *testing.T) {
 	testsupport.ExpectFailure(t, findViolations(t, makeReportCallSetup(t), 7013644, violationSilentLoss))
 }
 
-// The viewer has taken a move for a takeover, so the writer ignores its notice. A relay then refuses its query for the moved log.
-func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
-	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
-	testsupport.ExpectFailure(t, findViolations(t, s, 830118652, violationFalseConfirmation))
-}
-
 // The viewer's notice has reached the writer over records, and no adapter passes its revocation.
 func TestFailbackThroughThePreviousReleaseRevokesATakeover(t *testing.T) {
 	outcome := makeReportSetup(t).runSeed(39)

@@ -156,3 +156,9 @@ func TestRecordedSchedulesOfSubscribeCalls(t *testing.T) {
 		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
 	}
 }
+
+// The viewer has taken a move for a takeover, so the writer ignores its notice. A relay then refuses its query for the moved log.
+func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
+	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
+	assert.Empty(t, s.runSeed(830118652).violations)
+}
