@@ -21,7 +21,7 @@ A new check in the media simulation compares each writer's result with the Go vi
 | Any viewer that returns | One that misses the failback loses frames silently. |
 | Only the same viewer | Exact, but no two queries merge: each of 100,000 viewers would reach the publisher. |
 | One of a fixed number of IDs per viewer | Bounded, but even two viewers can collide. |
-| **The same viewer, with 16 shared IDs beyond 256 notices** | Chosen. A large audience gets no false error, and up to 256 clients are exact. Beyond that, a shared revocation can also match one of the first 256. [A client has one notice](bugs/viewers-of-one-client-revoke-another-notice.md) for all its viewers. |
+| The same viewer, with 16 shared IDs beyond 256 notices | Chosen first, and [replaced](#large-audiences). A large audience gets no false error, and up to 256 clients are exact. Beyond that, a shared revocation can also match one of the first 256. [A client has one notice](bugs/viewers-of-one-client-revoke-another-notice.md) for all its viewers. |
 
 The resume digest was the first choice for the ID, but a relay clears it in a client's query. It also replaces the origin of a `via` that it knows, so the notice's ID is in the other half.
 A revocation names a log that does not exist, because a cache answers any query for an ended one.
@@ -48,6 +48,19 @@ One cause is a notice that crosses only current relays, and a revocation that me
 The check failed in 4 of 200,000 new schedules. In two, a viewer had taken a restart of its own publisher for a takeover, and was then refused; it gets an error. In the other two, another log had completed the call, which the check does not recognize once the name has ended.
 
 Plain subscribers, viewers of 0.4 and those behind an adapter send no notice, so the earlier inference remains for them.
+
+## Large audiences
+
+With shared IDs, one returning client revoked the notices of others, so `Shutdown` succeeded although a viewer had not returned. Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| No merging | Exact, but each client's notice and revocation reach the publisher. |
+| A sum of the members' IDs in each merged query | It needs no state at relays, but a client asks twice under one ID, which would count twice. |
+| Keep the shared IDs, and hold back their revocations at the edge | Two edges use the same IDs, so one still hides the other's viewer. |
+| **A node gives the merged notice a new ID, and remembers its members** | Chosen. The writer's node merges likewise, so relays of 0.4 need not. A node remembers at most 262,144 members, for 60 s. |
+
+Each limit and each lost state now errs towards a needless failure, which ranks below a false confirmation. The case that remains is a merged viewer that returns through another relay.
 
 ## Why two values are not negotiated
 

@@ -86,6 +86,7 @@ type Node struct {
 	queries      map[QueryID]*query
 	queriesByKey map[Query][]*query // By Query.getKey, oldest first.
 	lastQueryID  QueryID
+	memberCount  int // Of all merged notices.
 
 	sources       map[string][]*Source
 	closedSources []*Source // In the order of their expiry.

@@ -13,6 +13,7 @@ var allPositions = Range{End: Infinity}
 type replica struct {
 	cache
 	supply
+	noticeMerger
 	node   *Node
 	track  *track
 	tenant string
@@ -275,6 +276,7 @@ func (r *replica) reviewState() {
 		r.setPinnedBytes(0)
 	}
 	r.evictExpiredGroups()
+	r.removeExpiredNotices()
 	if r.writer != nil {
 		r.writer.reviewState()
 		return
@@ -289,7 +291,7 @@ func (r *replica) reviewState() {
 // releaseIfExpired reports whether the replica is unused, and empty or past its retention. It then subtracts it from the statistics.
 func (r *replica) releaseIfExpired() bool {
 	hasContent := r.publications != nil || r.entryCount > 0
-	if r.upstream != nil || len(r.readers) > 0 || hasContent && r.node.now-r.useTime < Retention {
+	if r.upstream != nil || len(r.readers) > 0 || len(r.mergedNotices) > 0 || hasContent && r.node.now-r.useTime < Retention {
 		return false
 	}
 	r.setShared(false)

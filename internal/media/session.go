@@ -105,11 +105,17 @@ func (n *Node) findReplica(key Track, log LogID) *replica {
 }
 
 func (s *Session) handleQuery(message Query) {
+	t := s.node.openTrack(message.Track)
+	message, isAbsorbed := t.mergeNotice(message)
+	if isAbsorbed {
+		s.sendMessage(Refusal{Query: message.ID, IsAbsent: true})
+		return
+	}
 	if s.waiters[message.ID] == nil {
 		s.waiters[message.ID] = &waiter{session: s, id: message.ID, subscription: message.Subscription}
 	}
 	message.Subscription = 0
-	s.node.openTrack(message.Track).awaitReply(s.waiters[message.ID], message)
+	t.awaitReply(s.waiters[message.ID], message)
 }
 
 // findQuery returns the query that a reply of this session refers to, or nil if the session was not asked.

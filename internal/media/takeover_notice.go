@@ -13,13 +13,11 @@ import (
 // All three are a QueryHead whose Via has the notice's ID in place of a publication's. Version 0.4 forwards that unchanged.
 
 const (
-	// A node that has too many notices gives further ones one of sharedNoticeCount IDs, so that their queries merge.
-	// Any revocation then revokes all notices whose IDs have its remainder.
-	sharedNoticeCount   = 16
-	firstSharedNoticeID = 1 << 60
-	firstUniqueNoticeID = 1 << 61
-	// maxNoticeCount limits the unique IDs of a writer, and of a node's queries for one track.
+	firstNoticeID = 1 << 61
+	// maxNoticeCount limits the notices of a log that a node passes unmerged.
 	maxNoticeCount = 256
+	// maxWriterNoticeCount exceeds what the writer's own node passes within its limits. Further notices cannot be revoked.
+	maxWriterNoticeCount = 2 * maxNoticeCount
 	// revocationLog is the Query.Log of a revocation. No log has that ID, so no cache answers in place of the publisher.
 	revocationLog LogID = MaxNumber
 	// withdrawalLog is likewise the Query.Log of a withdrawal.
@@ -57,7 +55,7 @@ func (r *revocation) handleReply(outcome reply) {
 	}
 }
 
-func (q Query) hasNoticeID() bool { return q.Kind == QueryHead && q.Via.ID >= firstSharedNoticeID }
+func (q Query) hasNoticeID() bool { return q.Kind == QueryHead && q.Via.ID >= firstNoticeID }
 
 // IsRevocation reports whether q revokes or withdraws the notice of a takeover. Its only reply is a Refusal.
 func (q Query) IsRevocation() bool {
@@ -72,15 +70,7 @@ func (q Query) getSoughtLog() LogID {
 	return q.Log
 }
 
-func getSharedNoticeID(id uint64) uint64 { return firstSharedNoticeID + id%sharedNoticeCount }
-
-// limitNotices returns question, with a shared ID if the track has too many queries.
-func (t *track) limitNotices(question Query) Query {
-	if question.hasNoticeID() && len(t.queries) >= maxNoticeCount {
-		question.Via.ID = getSharedNoticeID(question.Via.ID)
-	}
-	return question
-}
+func makeNoticeID(random uint64) uint64 { return firstNoticeID + random%(firstNoticeID/2) }
 
 // makeHeadQuery returns the query of a cursor that is no longer followed.
 func (c *cursor) makeHeadQuery() Query {
@@ -105,7 +95,7 @@ func (v *Viewer) openNotice(log LogID, successorID uint64) *clientNotice {
 		}
 	}
 	v.noticeCount++
-	return &clientNotice{id: firstUniqueNoticeID + (v.config.ID+v.noticeCount)%firstSharedNoticeID, successorID: successorID}
+	return &clientNotice{id: makeNoticeID(v.config.ID + v.noticeCount), successorID: successorID}
 }
 
 // handleTakeover is called when the viewer is announced a publication that does not continue that of the cursor.
@@ -196,8 +186,9 @@ func (c *cursor) reviewNotices() {
 		return
 	}
 	isStart := func(event Event) bool { return event.Kind == EventStart }
-	stopsAtHead := c.viewer.isFinished && !c.hasFinalEnd() // Another log has completed the track.
-	if !stopsAtHead && !slices.ContainsFunc(c.events, isStart) {
+	stopsAtHead := c.viewer.isFinished && !c.hasFinalEnd()  // Another log has completed the track.
+	hasAllObjects := c.hasFinalEnd() && len(c.pending) == 0 // It may settle before its consumer takes the start.
+	if hasAllObjects || !stopsAtHead && !slices.ContainsFunc(c.events, isStart) {
 		c.viewer.revokeNotices(c.progress, c.replica.getLocation())
 	}
 }
@@ -224,10 +215,11 @@ func (w *Writer) handleNotice(question Query) {
 	}
 	notice := takeoverNotice{id: question.Via.ID, successorID: question.Via.Origin, head: w.replica.head}
 	w.notices = slices.DeleteFunc(w.notices, w.isForOwnMove)
-	if len(w.notices) >= maxNoticeCount {
-		notice.id = getSharedNoticeID(notice.id)
+	isSame := func(other takeoverNotice) bool { return other.id == notice.id }
+	if len(w.notices) >= maxWriterNoticeCount && !slices.ContainsFunc(w.notices, isSame) {
+		notice.id = 0
 	}
-	if !w.isForOwnMove(notice) && !slices.ContainsFunc(w.notices, func(other takeoverNotice) bool { return other.id == notice.id }) {
+	if !w.isForOwnMove(notice) && !slices.ContainsFunc(w.notices, isSame) {
 		w.notices = append(w.notices, notice)
 	}
 }
@@ -245,14 +237,13 @@ func (s *Source) handleRevocation(question Query) {
 		case question.Log == withdrawalLog:
 			w.handleWithdrawal(question.Via.ID)
 		default:
-			w.removeNotices(question.Via.ID)
+			w.removeNotice(question.Via.ID)
 		}
 	}
 }
 
-// handleWithdrawal ignores a shared id, which also stands for other viewers.
 func (w *Writer) handleWithdrawal(id uint64) {
-	if index := slices.IndexFunc(w.notices, func(notice takeoverNotice) bool { return notice.id == id }); index >= 0 && id >= firstUniqueNoticeID {
+	if index := slices.IndexFunc(w.notices, func(notice takeoverNotice) bool { return notice.id == id }); index >= 0 {
 		w.notices[index].isWithdrawn = true
 	}
 }
@@ -262,16 +253,15 @@ func (w *Writer) removeWithdrawnNotices() {
 	w.notices = slices.DeleteFunc(w.notices, func(notice takeoverNotice) bool { return notice.isWithdrawn })
 }
 
-// removeNotices removes the notices that match id, unless their viewers return too late for any object.
-func (w *Writer) removeNotices(id uint64) {
+// removeNotice removes the notice id, unless its viewers return too late for any object.
+func (w *Writer) removeNotice(id uint64) {
 	wasWithheld, wasNotified, evicted := w.isWithheld(), len(w.notices) > 0, w.ListEvictedRanges()
-	if id >= firstUniqueNoticeID && !slices.Contains(w.revokedNoticeIDs, id) { // It can overtake its notice.
+	if !slices.Contains(w.revokedNoticeIDs, id) { // It can overtake its notice.
 		w.revokedNoticeIDs = append(w.revokedNoticeIDs[max(len(w.revokedNoticeIDs)-maxNoticeCount+1, 0):], id)
 	}
 	first := Position{Group: w.replica.header.FirstGroup}
 	w.notices = slices.DeleteFunc(w.notices, func(notice takeoverNotice) bool {
-		isMatch := notice.id == id || min(notice.id, id) < firstUniqueNoticeID && getSharedNoticeID(notice.id) == getSharedNoticeID(id)
-		return isMatch && !evicted.Overlaps(Range{getLater(notice.head, first), Infinity})
+		return notice.id == id && !evicted.Overlaps(Range{getLater(notice.head, first), Infinity})
 	})
 	if w.removeWithdrawnNotices(); len(w.notices) == 0 && wasNotified {
 		w.displacement.isDisplaced = false // The Cancel of the same viewers has set it.

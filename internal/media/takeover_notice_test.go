@@ -81,7 +81,7 @@ func TestQueryFromBeforeATakeoverDoesNotHideIt(t *testing.T) {
 }
 
 func TestFailbackRevokesATakeoverOnceEachViewerHasReturned(t *testing.T) {
-	p := newTakeover(t, 2*sharedNoticeCount+1)
+	p := newTakeover(t, 2*maxMergedNoticeCount+1)
 	p.displaceViewers()
 	p.announceTo(p.displaced[1:], p.publisher.publication)
 	require.Equal(t, ResultMissing, p.finishLog())
@@ -114,7 +114,7 @@ func TestManyViewersOfOneClientRevokeNoNoticeOfAnother(t *testing.T) {
 
 func TestClientRevokesItsNoticeOnceEachOfItsViewersHasReturned(t *testing.T) {
 	p := newTakeover(t, 1)
-	p.addClientViewers(3 * sharedNoticeCount)
+	p.addClientViewers(3 * maxMergedNoticeCount)
 	p.displaceViewers()
 	last := len(p.displaced) - 1
 	p.announceTo(p.displaced[:last], p.publisher.publication)
@@ -243,11 +243,11 @@ func TestNoticesOfALargeAudienceMergeAndAreRevoked(t *testing.T) {
 		return message
 	}
 	p.displaceViewers()
-	require.LessOrEqual(t, queryCount, maxNoticeCount+sharedNoticeCount)
+	require.LessOrEqual(t, queryCount, maxNoticeCount+maxMergedNoticeCount)
 	require.Equal(t, ResultMissing, p.finishLog())
 	reversed := slices.Clone(p.displaced)
 	slices.Reverse(reversed)
-	for viewers := range slices.Chunk(reversed, maxNoticeCount+sharedNoticeCount) {
+	for viewers := range slices.Chunk(reversed, maxNoticeCount+maxMergedNoticeCount) {
 		p.announceTo(viewers, p.publisher.publication)
 	}
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
@@ -294,12 +294,72 @@ func TestNoticeWhoseAnswerIsLostDoesNotFailTheWriter(t *testing.T) {
 }
 
 func TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter(t *testing.T) {
-	p := newTakeover(t, maxNoticeCount+2*sharedNoticeCount)
+	const viewerCount = maxNoticeCount + 2*maxMergedNoticeCount
+	for _, index := range []int{0, maxNoticeCount, viewerCount - 1} {
+		p := newTakeover(t, viewerCount)
+		p.displaceViewers()
+		p.announceTo(slices.Delete(slices.Clone(p.displaced), index, index+1), p.publisher.publication)
+		require.Equal(t, ResultMissing, p.finishLog(), "viewer %d has not returned", index)
+		p.announceTo(p.displaced[index:index+1], p.publisher.publication)
+		require.Equal(t, ResultComplete, p.publisher.GetResult(), "viewer %d has returned", index)
+	}
+}
+
+func TestLargeAudienceOfAnotherRelayRevokesNoNotice(t *testing.T) {
+	p := newTakeover(t, maxNoticeCount+2)
+	other := p.addRelay()
+	other.routeThrough(p.origin)
+	other.routes[p.successor.ID] = Route{Session: other.linkTo(p.edge).Session}
+	for range maxNoticeCount + 2 {
+		p.displaced = append(p.displaced, p.addViewer(other, p.publisher.publication, ViewerConfig{OutlastsAnnouncement: true}))
+	}
+	p.announceTo(p.displaced, p.successor)
 	p.displaceViewers()
-	p.announceTo(p.displaced[:len(p.displaced)-1], p.publisher.publication)
+	last := len(p.displaced) - 1
+	p.announceTo(p.displaced[:last], p.publisher.publication)
+	require.Equal(t, ResultMissing, p.finishLog())
+	require.Equal(t, 2, p.displaced[last].getReception().objectCount)
+	p.announceTo(p.displaced[last:], p.publisher.publication)
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
+// Its notice is merged with one of an earlier head.
+func TestViewerThatReturnsWithAllObjectsRevokesItsNotice(t *testing.T) {
+	p := newTakeover(t, maxNoticeCount+2)
+	last := len(p.displaced) - 1
+	p.announceTo(p.displaced[:last], p.successor)
+	p.publisher.writeGroups(1, 10)
+	p.announceTo(p.displaced[last:], p.successor)
+	p.finishLog()
+	p.displaced[last].isStalled = true
+	p.announceTo(p.displaced, p.publisher.publication)
+	require.Equal(t, ResultComplete, p.publisher.GetResult())
+}
+
+func TestCancelledViewerOfALargeAudienceDoesNotFailTheWriterAfterAFailback(t *testing.T) {
+	p := newTakeover(t, maxNoticeCount+2)
+	p.displaceViewers()
+	last := len(p.displaced) - 1
+	p.announceTo(p.displaced[:last], p.publisher.publication)
+	p.displaced[last].cancelViewer()
+	require.Equal(t, ResultComplete, p.finishLog())
+	p.advanceTime(maxBacklogAge + steadyReviewInterval)
+	require.Zero(t, p.edge.memberCount)
+}
+
+// Only the relay that has merged a notice knows its members.
+func TestViewerOfALargeAudienceReturnsOnAnotherRoute(t *testing.T) {
+	p := newTakeover(t, maxNoticeCount+1)
+	p.displaceViewers()
+	last := p.displaced[maxNoticeCount]
+	last.link.closeLink(true)
+	last.track.node.config.Router.(*testNode).routeThrough(p.origin)
+	p.announceTo(p.displaced, p.publisher.publication)
+	p.advanceTime(RetryInterval)
+	require.Equal(t, 4, last.getReception().objectCount)
 	var violation error
-	if p.finishLog() == ResultComplete {
-		violation = errors.New("the result of the writer is complete, although a viewer with a shared notice ID has not returned")
+	if p.finishLog() == ResultMissing {
+		violation = errors.New("the result of the writer is missing, although each viewer has returned")
 	}
 	testsupport.ExpectFailure(t, violation)
 }

@@ -1,7 +1,8 @@
-# A draining origin exits before its last frames have passed a relay of 0.3 (open)
+# A draining origin exited before its last frames had passed a relay of 0.3
 
 - **Found** on real processes, in 2 of 3 runs.
-- **How it shows:** A completed track has a backlog of 10 s on the origin's link to a transit relay of 0.3. `Shutdown` is nil, and the origin drains. The viewer lacks the last 1 to 6 of 250 frames, and gets `ErrDeliveryUnknown` (10 of 10 runs).
-- **Controls,** one run each: All frames arrive with a backlog of 4 s, with a transit relay of this version, or if the slow link follows the transit relay.
-- **Likely cause:** The drain waits while a subscription has records to take. That of 0.3 ends once the transport has taken the last one, before it has arrived. No fix was tried.
-- **Test:** `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`, an expected failure in real time.
+- **How it showed:** A completed track had a backlog of 10 s on the origin's link to a transit relay of 0.3. `Shutdown` was nil, and the origin drained. The viewer lacked the last 1 to 6 of 250 frames, and got `ErrDeliveryUnknown` (10 of 10 runs).
+- **Cause:** The drain waited while the log had a reader. That of an adapter leaves once the transport has taken the last record, before it has arrived.
+- **Fix:** The moq-lite adapter states that it is still sending until its groups are written and confirmed, or a subscriber with a report has closed its subscription. The drain waits for that too, for at most 15 s after the last record.
+- **Test:** `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`, in real time.
+- **Not covered:** The MoQT adapter makes no such statement, and the drain does not wait for what `moq-relay` has yet to forward.

@@ -6,4 +6,4 @@
 - **Fix:** All viewers of a client send one notice for a log and successor, and the last one that returns revokes it. The client's lower limit is deleted.
 - **Tests:** `TestManyViewersOfOneClientRevokeNoNoticeOfAnother`, `TestClientRevokesItsNoticeOnceEachOfItsViewersHasReturned`.
 - **Cost:** None measured. A client again has one query for the head outstanding at a time.
-- **Still open:** Beyond 256 clients, relays and the writer share IDs as before (`TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter`).
+- **Later:** [The shared IDs were replaced](large-audience-hides-a-notice.md).
