@@ -203,7 +203,7 @@ func (d *directory) applyDeparture(name string, e *entry, departure claim, now t
 	} else if e.gate == nil {
 		e.gate, d.gatedNames = &gate{setAt: now, reporter: departure.stream, maxID: departure.id}, append(d.gatedNames, gatedName{name, now})
 	}
-	if !slices.Contains(e.gate.departedIDs, departure.id) {
+	if e.gate.departedRun = departure.run; !slices.Contains(e.gate.departedIDs, departure.id) {
 		e.gate.departedIDs = append(e.gate.departedIDs[max(0, len(e.gate.departedIDs)-maxDepartedIDs+1):], departure.id)
 	}
 }
@@ -265,7 +265,9 @@ func (d *directory) reviewPublication(name string, e *entry, now time.Time) {
 	case completeUntil.Sub(e.absentSince) >= startPropagation || countedCount >= d.expectedCount && completeUntil.Sub(e.startedAt) >= startPropagation:
 		absentSince := e.absentSince
 		d.outputEnd(name, e, claim{cause: CauseResync, time: now.UTC().Truncate(time.Millisecond)}, now)
-		e.gate.setAt = absentSince
+		if e.gate.setAt = absentSince; next != nil { // Its relay has had the publication that ended, and so has evidence from after that end.
+			d.outputStart(name, e, events.TypeStart, *next, now)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // script drives a directory with one stream, which each snapshot replaces, or with several that its steps name.
@@ -130,6 +131,9 @@ func TestChangeOfRelaysOutputsOnlyRealDifferences(t *testing.T) {
 			[]string{"snapshot x 1", "end x 1 timeout", "snapshot x 1", "wait 4s", "wait 1s"},
 			[]string{"end x 1 timeout", "wait 4s", "wait 1s", "start x 1 resync"},
 		},
+		"the winner has left its standby meanwhile": {
+			[]string{"snapshot x 2", "wait 9s", "snapshot x 1"}, []string{"wait 9s", "end x 2 resync", "start x 1 resync"},
+		},
 		"a new publisher does not wait": {
 			[]string{"snapshot x 1", "end x 1 departure", "snapshot x 2"}, []string{"end x 1 departure", "start x 2 resync"},
 		},
@@ -201,6 +205,20 @@ func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
 	} {
 		require.Equal(t, testCase.expected, runScript(append([]string{"snapshot x 1", "b: snapshot x 1"}, testCase.steps...)...), name)
 	}
+}
+
+func TestNameThatEndsDuringAMoveStartsOnlyOnEvidenceFromAfterItsEnd(t *testing.T) {
+	steps := []string{"snapshot x 100", "b: snapshot x 100", "end x 100 departure", "b: move x 101 move", "wait 1s"}
+	require.Equal(t, []string{"end x 100 departure", "wait 1s", "wait 9s"}, runScript(append(steps, "b: end x 101 departure", "wait 9s")...))
+	require.Equal(t, []string{"end x 100 departure", "wait 1s", "start x 101 publish"}, runScript(append(steps, "start x 101 publish")...))
+}
+
+func TestTakeoverAtARelayThatIsCutOffRestartsNothing(t *testing.T) {
+	var violation error
+	if printed := runScript("snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "end x 1 takeover", "start x 2 takeover"); len(printed) > 0 {
+		violation = fmt.Errorf("two of three relays keep the first publication, but the output is %q", printed)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestOneReviewVisitsABoundedNumberOfNames(t *testing.T) {

@@ -46,6 +46,8 @@ type gate struct {
 	cause       string
 	maxID       uint64
 	departedIDs []uint64
+	// departedRun is that of the latest departure.
+	departedRun publisher.Run
 }
 
 // hasExpired takes the time up to which a stream is complete.
@@ -62,6 +64,8 @@ func (g *gate) admitsClaim(c *claim) bool {
 		return true
 	case slices.Contains(g.departedIDs, c.id):
 		return false
+	case g.cause == events.CauseDeparture && (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun):
+		return false // A publisher that ends a name while it moves ends both publications.
 	}
 	isRestart := c.cause == events.CauseRecovery || c.cause == events.CauseFailover || g.cause == events.CauseTimeout
 	return c.id > g.maxID || isRestart && !c.receivedAt.Before(g.setAt)
