@@ -161,6 +161,20 @@ func TestEndOfAForeignPublisherIsUnverifiedAndNoLoss(t *testing.T) {
 	})
 }
 
+func TestGroupsThatAnExternalRelayDiscardsAtAnEndDuringACutAreReported(t *testing.T) {
+	runCases(t, map[string]string{"at the border": "O-c", "behind the border": "O-a-c"}, func(t *testing.T, path string) {
+		m := startMesh(t, lan, path)
+		source, viewer, cut := m.startForeignPublisher("O"), m.startGroupViewer("c"), &m.links[path[:3]].isCut
+		cut.Store(true)
+		time.AfterFunc(400*time.Millisecond, source.closeSession)
+		time.AfterFunc(800*time.Millisecond, func() { cut.Store(false) })
+		waitUntil(t, func(c *assert.CollectT) {
+			_, reports := viewer.getHistory()
+			assert.Equal(c, []client.Result{client.ResultUnknown}, reports)
+		})
+	})
+}
+
 // moq-relay unsubscribes from the publisher when it loses its last subscriber, so the groups of the outage never reach a relay.
 func TestGroupsThatAFailoverBesideAForeignOriginLosesAreReported(t *testing.T) {
 	t.Parallel()

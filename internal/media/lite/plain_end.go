@@ -23,6 +23,8 @@ type endingState struct {
 	isProbing                 bool
 	isCheckingRoute, hasRoute bool
 	wasUnannounced            bool
+	// hasResetGroup is set if a group without a header was reset at about startTime. It may have been one of this track.
+	hasResetGroup bool
 }
 
 // hasPublisherLeft takes any end of a broadcast at a client's foreign relay for a departure, since that relay states none.
@@ -38,11 +40,15 @@ func (f *feed) reviewPlainEnd() {
 		e.wasUnannounced = !f.isLive()
 	}
 	if u.err == nil && !hasLeft && !u.isSuperseded {
-		e.startTime = 0
+		e.startTime, e.hasResetGroup = 0, false
 		return
 	}
 	if e.startTime == 0 {
 		e.startTime = f.getTime()
+	}
+	// moq-relay resets the unacknowledged groups of a publisher that leaves, and QUIC then retransmits none of their bytes.
+	if resetTime := f.session.headerResetTime; resetTime > u.requestTime && (resetTime-e.startTime).Abs() < pauseDuration {
+		e.hasResetGroup = true
 	}
 	isRefused := !u.isActive || u.groupCount == 0 && u.hasFailed()
 	switch {
@@ -138,7 +144,8 @@ func (f *feed) finishPlainLog(isTailUnknown bool) {
 	}
 	// A group that was discarded without its header can have been a later one of this track.
 	discardTime := f.session.headerFailureTime
-	mayLackLastGroup := !f.isFromPublisher() && discardTime > u.requestTime && u.newestGroupTime < discardTime+gapTimeout
+	mayLackLastGroup := !f.isFromPublisher() && discardTime > u.requestTime && u.newestGroupTime < discardTime+gapTimeout ||
+		f.session.mayBeForeignRelay() && f.ending.hasResetGroup
 	switch {
 	case u.isActive || f.log.isEmpty() && f.log.info.IsUnverified:
 		f.endLog(reason, code, isTailUnknown || mayLackLastGroup || u.lacksLastGroup())

@@ -79,6 +79,8 @@ type Session struct {
 	backlogTime timing.Time
 	// headerFailureTime is when a group was last discarded before its header had arrived, or 0.
 	headerFailureTime timing.Time
+	// headerResetTime is the same for a group whose reset has followed the end of some subscription or of its route.
+	headerResetTime timing.Time
 	// hasReported is set once the remote side has confirmed a delivery report.
 	hasReported bool
 
@@ -156,10 +158,11 @@ func (s *Session) ShedUpstream(subscribeID uint64) {
 // HandleHeaderFailure takes the error that has ended a group stream before its header. On a congested link, moq-relay can open
 // a stream and never send its header. Once either side has discarded that, it ends the subscription as after a whole track.
 func (s *Session) HandleHeaderFailure(err error) {
-	// Other codes follow the end of a subscription or of its route.
 	code := getResetCode(err)
 	if errors.Is(err, os.ErrDeadlineExceeded) || code == transport.CodeGroupTooOld || code == transport.CodeReaderTooSlow {
 		s.headerFailureTime = s.host.GetTime()
+	} else {
+		s.headerResetTime = s.host.GetTime()
 	}
 }
 

@@ -17,6 +17,12 @@ import (
 
 var externalConfig = configureRemote(lite.RemoteExternal)
 
+func (s scriptedSubscription) resetGroupBeforeHeader(code transport.ErrorCode) {
+	stream, err := s.source.Dialer.OpenSendStream(s.source.t.Context())
+	require.NoError(s.source.t, err)
+	stream.CancelWrite(code)
+}
+
 func TestLastFramesOfAForeignPublisherOutlastItsLease(t *testing.T) {
 	runCases(t, map[string]bool{"after Ended": true, "before Ended": false}, func(t *testing.T, hasEnded bool) {
 		viewer, subscription := startScriptedTrack(t, externalConfig)
@@ -42,6 +48,9 @@ func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
 		sendRest func(scriptedSubscription)
 		expected media.Result
 	}
+	resetGroupAfter := func(delay time.Duration) func(scriptedSubscription) {
+		return func(s scriptedSubscription) { time.AfterFunc(delay, func() { s.resetGroupBeforeHeader(0) }) }
+	}
 	runCases(t, map[string]testCase{
 		"whole groups":  {func(scriptedSubscription) {}, media.ResultUnverified},
 		"open group":    {func(s scriptedSubscription) { s.openGroup(3, wholeFrame).CancelWrite(0) }, media.ResultUnverified},
@@ -51,6 +60,13 @@ func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
 			defer s.openGroup(3, wholeFrame).CancelWrite(0)
 			s.sendGroups(4)
 		}, media.ResultUnknown},
+		"group without a header":               {func(s scriptedSubscription) { s.resetGroupBeforeHeader(0) }, media.ResultUnknown},
+		"group without a header after the end": {resetGroupAfter(200 * time.Millisecond), media.ResultUnknown},
+		"later group of another track":         {resetGroupAfter(time.Second), media.ResultUnverified},
+		"earlier group of another track": {func(s scriptedSubscription) {
+			s.resetGroupBeforeHeader(0)
+			advanceTime(time.Second)
+		}, media.ResultUnverified},
 	}, func(t *testing.T, c testCase) {
 		link := &scriptedLink{}
 		viewer, subscription := startScriptedTrack(t, link.getConfig())
@@ -129,9 +145,7 @@ func TestGroupThatIsDiscardedBeforeItsHeaderMakesOnlyAnIdleTrackUnknown(t *testi
 	runCases(t, map[string]media.Result{"idle": media.ResultUnknown, "continuous": media.ResultUnverified}, func(t *testing.T, expected media.Result) {
 		viewer, subscription := startScriptedTrack(t, externalConfig)
 		subscription.sendGroups(0)
-		discarded, err := subscription.source.Dialer.OpenSendStream(t.Context())
-		require.NoError(t, err)
-		discarded.CancelWrite(transport.CodeGroupTooOld)
+		subscription.resetGroupBeforeHeader(transport.CodeGroupTooOld)
 		if advanceTime(3 * time.Second); expected == media.ResultUnverified {
 			subscription.sendGroups(1)
 		}
