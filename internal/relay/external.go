@@ -54,14 +54,31 @@ func (r *Relay) setExternalNames(names []string) {
 	}
 }
 
-// isExternal is false for a listed name that negotiates v2: that relay has been replaced by one of ours.
-func (r *Relay) isExternal(session transport.PeerSession) bool {
+// mayBeExternal is false for a listed name that negotiates v2: that relay has been replaced by one of ours.
+func (r *Relay) mayBeExternal(session transport.PeerSession) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return session.GetProtocol() == transport.ProtocolV1 && slices.Contains(r.externalNames, session.GetPeerName())
 }
 
-func (r *Relay) serveExternalPeer(session transport.PeerSession) {
+// serveListedPeer serves a session that mayBeExternal. One of our relays begins with its subscription
+// to the control track, whereas an external relay subscribes to nothing before it has had an announcement.
+func (r *Relay) serveListedPeer(session transport.PeerSession) {
+	stream := acceptFirstStream(session)
+	if stream == nil {
+		return
+	}
+	_ = stream.SetReadDeadline(time.Now().Add(r.stallTimeout)) // It fails only on a stream whose reads fail too.
+	streamType, err := v1.ReadVarint(stream)
+	if err != nil || streamType != v1.StreamSubscribe {
+		serveTypedRequest(r.startExternalPeer(session), stream, streamType, err)
+	} else if p := r.newPeer(session); r.commitAcceptedPeer(p) {
+		go p.serveLink(nil)
+		serveTypedRequest(p, stream, streamType, nil)
+	}
+}
+
+func (r *Relay) startExternalPeer(session transport.PeerSession) *externalPeer {
 	p := &externalPeer{peerSession: session, endpoint: endpoint{
 		relay:          r,
 		session:        session,
@@ -69,14 +86,15 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 		pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),
 	}}
 	p.media = r.media.findHub(nil).attachSession(session, nil, p.createAdapter)
-	defer time.AfterFunc(commitTimeout, func() {
+	time.AfterFunc(commitTimeout, func() {
 		if p.link.Load() == nil {
 			session.Close(transport.CodeTimeout, "the dialer requested no announcements")
 		}
-	}).Stop()
+	})
 	go r.enforcePeerCertificates(session)
 	go p.acceptReceiveStreams(p)
-	p.acceptStreams(p, nil)
+	go p.acceptStreams(p, nil)
+	return p
 }
 
 func (p *externalPeer) createAdapter(s *mediaSession, attached *driver.Session) neighborProtocol {

@@ -74,9 +74,15 @@ func (e *endpoint) acceptStreamsFrom(accept func(context.Context) (transport.Str
 }
 
 func serveLiteRequest(handler streamHandler, stream transport.Stream) {
-	if streamType, err := v1.ReadVarint(stream); err != nil {
+	streamType, err := v1.ReadVarint(stream)
+	serveTypedRequest(handler, stream, streamType, err)
+}
+
+// serveTypedRequest takes the results of reading the type of stream.
+func serveTypedRequest(handler streamHandler, stream transport.Stream, streamType uint64, typeErr error) {
+	if typeErr != nil {
 		transport.ResetStream(stream, transport.CodeCancelled)
-	} else if err = readRequest(handler, stream, streamType); err != nil {
+	} else if err := readRequest(handler, stream, streamType); err != nil {
 		transport.ResetStream(stream, getErrorCode(err))
 	}
 }
