@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -165,14 +163,19 @@ func TestExternalRelayMayChangeItsPublisherWithoutAnAnnouncement(t *testing.T) {
 
 // acceptGroup returns the relay's next group stream, after its header.
 func (e *scriptedExternal) acceptGroup() transport.ReceiveStream {
+	group, _ := e.acceptGroupHeader()
+	return group
+}
+
+func (e *scriptedExternal) acceptGroupHeader() (transport.ReceiveStream, v1.Group) {
 	group, err := e.session.AcceptReceiveStream(e.t.Context())
 	require.NoError(e.t, err)
 	require.NoError(e.t, group.SetReadDeadline(time.Now().Add(waitTimeout)))
 	_, err = v1.ReadVarint(group)
 	require.NoError(e.t, err)
-	_, err = v1.ReadMessage(group, v1.ParseGroup)
+	header, err := v1.ReadMessage(group, v1.ParseGroup)
 	require.NoError(e.t, err)
-	return group
+	return group, header
 }
 
 func TestBorderWithoutTransitAnnouncesAndServesItsStandby(t *testing.T) {
@@ -253,11 +256,8 @@ func TestRelayOfV1ReplacesAnExternalRelayUnderItsName(t *testing.T) {
 		r, successor := startRelayWithExternalPeer(t), startRelay(t, "external", withProtocol(config.ProtocolV1))
 		successor.dialPeers(r)
 		r.publishNames("label", "x")
-		time.Sleep(10 * time.Second)
-		var violation error
-		if successor.getRoute("x").Selected == nil {
-			violation = errors.New("the relay has no route of x after 10 s")
-		}
-		testsupport.ExpectFailure(t, violation)
+		successor.observeAll().waitForEvents("x", active)
+		successor.subscribeVideo("x").waitForFrames("label")
+		require.False(t, r.getPeer("external").External)
 	})
 }

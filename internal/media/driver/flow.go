@@ -155,7 +155,7 @@ func (f *Flow) findStreamsAfter(sequence uint64) (index int) {
 
 // RequestTurn asks for one call of FlowConfig.OnTurn.
 func (f *Flow) RequestTurn() {
-	if !f.isTurnRequested {
+	if !f.isTurnRequested && !f.isClosed {
 		f.isTurnRequested = true
 		f.updateSchedule()
 	}

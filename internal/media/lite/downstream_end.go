@@ -31,6 +31,8 @@ type downstreamEnd struct {
 	// resetDeadline is when the subscription is reset because its publication is no longer announced, or timing.Infinity.
 	resetDeadline timing.Time
 	isUnannounced bool
+	// mayResubscribe is set if an external relay has cancelled a live track.
+	mayResubscribe bool
 	// departure is the result of a log that has ended with its session, while the publisher may have moved. It is nil otherwise.
 	departure *media.Event
 	// reason and code are those of the viewer's result, if hasResult is set.
@@ -291,6 +293,7 @@ func (d *downstream) handleUnsubscribe(hasFIN bool) {
 	if hasFIN || !hasUnsentData && (d.report == nil || !d.end.hasResult) {
 		d.end.confirmation = confirmationDone
 	}
+	d.end.mayResubscribe = d.session.config.Remote == RemoteExternal && !d.end.hasResult && !d.end.isUnannounced
 	d.stream.Reset(transport.CodeCancelled)
 	d.closeDownstream(transport.CodeCancelled, d.isForRelay() && !hasFIN)
 }
@@ -319,10 +322,14 @@ func (d *downstream) closeDownstream(code transport.ErrorCode, isInterrupted boo
 		d.timer.SetDeadline(timing.Infinity)
 	}
 	d.flow.Close(s.encodeCode(code))
+	closeViewer := d.viewer.Close
 	if isInterrupted {
-		d.viewer.CloseInterrupted()
+		closeViewer = d.viewer.CloseInterrupted
+	}
+	if d.end.mayResubscribe {
+		s.retainViewer(d.track.Broadcast, closeViewer)
 	} else {
-		d.viewer.Close()
+		closeViewer()
 	}
 	s.endDelivery(d.output.log, d.end.confirmation == confirmationDone || d.output.endSequence == 0 && d.end.hasResult)
 	s.removeTransfer(d.track.Broadcast, d.number)
