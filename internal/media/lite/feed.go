@@ -103,7 +103,7 @@ func (f *feed) handleSessionEnd(isOrderly bool) {
 		for _, reader := range u.readers {
 			reader.setPartialFrame(false) // The publisher has abandoned it.
 		}
-		f.finishPlainLog(false)
+		f.finishPlainLog(u.hasFIN() && f.hasOutstandingGroup())
 	}
 	f.closeFeed()
 }

@@ -18,14 +18,14 @@ var testPublication = media.Publication{ID: 7, Origin: 1}
 
 // testRelay is one node in virtual time, with a publisher's session and a viewer's. It is their Host, Directory and Router.
 type testRelay struct {
-	node              *media.Node
-	publisher, viewer *Session
-	served            Served
-	hasRoute          bool
-	now               timing.Time
-	tasks             []func()
-	timers            []*testTimer
-	requests, groups  []*testStream // Those that the relay has opened.
+	node                  *media.Node
+	publisher, viewer     *Session
+	served                Served
+	hasRoute, isCongested bool
+	now                   timing.Time
+	tasks                 []func()
+	timers                []*testTimer
+	requests, groups      []*testStream // Those that the relay has opened.
 }
 
 func newTestRelay(publisherVersion, viewerVersion v1.Version) *testRelay {
@@ -69,11 +69,13 @@ func (r *testRelay) findRequest(streamType byte) *testStream {
 
 func (r *testRelay) newStream() *testStream { return &testStream{relay: r} }
 
-func (r *testRelay) GetTime() timing.Time                    { return r.now }
-func (r *testRelay) GetRandomNumber() uint64                 { return uint64(r.now) }
-func (r *testRelay) NewTask(run func()) func()               { return func() { r.tasks = append(r.tasks, run) } }
-func (r *testRelay) ConfirmWrites(onDone func(bool))         { r.NewTask(func() { onDone(true) })() }
-func (r *testRelay) ProbeSource(_ string, onDone func(bool)) { r.ConfirmWrites(onDone) }
+func (r *testRelay) GetTime() timing.Time            { return r.now }
+func (r *testRelay) GetRandomNumber() uint64         { return uint64(r.now) }
+func (r *testRelay) NewTask(run func()) func()       { return func() { r.tasks = append(r.tasks, run) } }
+func (r *testRelay) ConfirmWrites(onDone func(bool)) { r.NewTask(func() { onDone(true) })() }
+func (r *testRelay) ProbeSource(_ string, onDone func(bool)) {
+	r.NewTask(func() { onDone(!r.isCongested) })()
+}
 func (r *testRelay) NewFlow(_ media.Track, handler FlowHandler) Flow {
 	return &testFlow{relay: r, handler: handler}
 }

@@ -117,6 +117,15 @@ func (f *feed) awaitPause() bool {
 	return false
 }
 
+// hasOutstandingGroup reports whether a group has not ended, or is absent from a consecutive series. The end of the session discards its frames.
+func (f *feed) hasOutstandingGroup() bool {
+	u := f.active
+	return len(u.readers) > 0 || slices.ContainsFunc(f.findGaps(media.Position{Group: u.endSequence}), func(gap media.Range) bool {
+		hasBegun := u.sequences.Overlaps(gap) // Its stream has failed with the session.
+		return hasBegun || gap.Start.Group > u.firstSequence && !f.log.hasUnusedNumbers
+	})
+}
+
 // probeSource does not count the answers while a publisher is within a frame of any track: they pass the groups that wait behind that.
 func (f *feed) probeSource() {
 	u, e, s := f.active, &f.ending, f.session

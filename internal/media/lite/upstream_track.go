@@ -16,6 +16,8 @@ const (
 	// initialMaxAgeMilliseconds lasts until SUBSCRIBE_OK. In moq-lite-06 the maximum age also selects the start, so that
 	// of a cache would request all of the publisher's history. With 0, it would discard the groups of the first round trip.
 	initialMaxAgeMilliseconds = uint64(pauseDuration / time.Millisecond)
+	// maxIdleTrackDelay limits the wait for the SUBSCRIBE_OK of a publisher that stays busy. It leaves the viewers time before they give up.
+	maxIdleTrackDelay = media.SettleTimeout * 2 / 3
 	// maxStatedAge keeps a publisher's maximum age within the limits of the records between relays.
 	maxStatedAge = 365 * 24 * time.Hour
 )
@@ -29,6 +31,8 @@ type upstreamTrack struct {
 	startGroup uint64
 	// endGroup is that of SUBSCRIBE_END, and droppedEnd follows the highest group of any SUBSCRIBE_DROP.
 	endGroup, droppedEnd uint64
+	// isSourceIdle is set once round trips have shown that no SUBSCRIBE_OK is in flight.
+	isSourceIdle, isProbing bool
 	upstreamRanges
 }
 
@@ -98,8 +102,22 @@ func (u *upstream) applyTrackResponse(response v1.SubscribeResponse) error {
 
 // acceptIdleTrack does without SUBSCRIBE_OK, which a publisher withholds until it has a group. u may be nil.
 func (u *upstream) acceptIdleTrack() {
-	if u != nil && u.track != nil && !u.hasOK && u.isConfirmed && u.err == nil && u.feed.getTime()-u.track.infoTime >= reviewInterval {
+	if u == nil || u.track == nil || u.hasOK || !u.isConfirmed || u.err != nil {
+		return
+	}
+	f, t := u.feed, u.track
+	needsStartGroup := f.session.sendsTrackRequests() && u.options.StartGroup == 0 // See describeTrack.
+	switch waitDuration := f.getTime() - t.infoTime; {
+	case waitDuration < reviewInterval:
+	case t.isSourceIdle || !needsStartGroup || waitDuration >= maxIdleTrackDelay:
 		u.err = u.applyOK(v1.Options{})
+	case !t.isProbing: // Congestion may only have delayed SUBSCRIBE_OK.
+		t.isProbing = true
+		f.session.host.ProbeSource(f.track.Broadcast, func(isIdle bool) {
+			if t.isProbing, t.isSourceIdle = false, isIdle; isIdle {
+				f.handleTimer()
+			}
+		})
 	}
 }
 

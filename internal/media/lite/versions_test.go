@@ -103,6 +103,32 @@ func TestTrackRequestIsAnsweredForATrackWithoutGroups(t *testing.T) {
 	require.False(t, r.publisher.HasUpstreams())
 }
 
+func TestTrackRequestIsAnsweredForATrackWithoutGroupsWhosePublisherStaysCongested(t *testing.T) {
+	r := newTestRelay(v1.Lite06, v1.Lite06)
+	query := r.queryTrack()
+	r.isCongested = true
+	r.findRequest(v1.StreamTrack).addInput(v1.Lite06.AppendTrackInfo(nil, testInfo), io.EOF)
+	r.advanceTime(maxIdleTrackDelay + reviewInterval)
+	require.Equal(t, v1.Lite06.AppendTrackInfo(nil, testInfo), query.output)
+}
+
+func TestEarlierGroupIsFetchedAfterCongestionHasDelayedSubscribeOK(t *testing.T) {
+	r := newTestRelay(v1.Lite06, v1.Lite06)
+	r.subscribeViewer(v1.Options{})
+	r.isCongested = true
+	r.findRequest(v1.StreamTrack).addInput(v1.Lite06.AppendTrackInfo(nil, testInfo), io.EOF)
+	r.advanceTime(3 * time.Second)
+	r.findRequest(v1.StreamSubscribe).addInput(v1.Lite06.AppendSubscribeOK(nil, v1.Options{StartGroup: 4 + 1}), nil)
+	r.publishGroups(4, 5)
+	answer, frames := r.newStream(), []byte{8, 0}
+	r.viewer.HandleFetch(answer, v1.Fetch{TrackRequest: testTrack, Sequence: 2})
+	r.advanceTime(time.Second)
+	r.findRequest(v1.StreamFetch).addInput(frames, io.EOF)
+	r.advanceTime(0)
+	require.Equal(t, frames, answer.output)
+	require.Equal(t, []uint64{4, 5}, r.listSentGroups(t))
+}
+
 func TestPublisherThatExpectsOnlySubscribeGetsNoOtherRequest(t *testing.T) {
 	for name, idleDuration := range map[string]time.Duration{"active track": 0, "idle track": 2 * reviewInterval} {
 		r := newTestRelay(v1.Lite05, v1.Lite06)

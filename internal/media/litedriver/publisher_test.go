@@ -248,3 +248,34 @@ func TestLateViewerOfAGroupThatExceedsTheCacheRestartsNoTrack(t *testing.T) {
 		late.requireHistory("1.0", outcome{result: media.ResultUnknown, reason: media.EndCompleted})
 	})
 }
+
+// The close of a session discards what its publisher has not sent.
+func TestCloseAfterFINIsALossIfAGroupIsOutstanding(t *testing.T) {
+	type closeCase struct {
+		sendRest func(scriptedSubscription)
+		expected media.Result
+	}
+	runCases(t, map[string]closeCase{
+		"whole groups":      {func(s scriptedSubscription) { s.sendGroups(1, 2) }, media.ResultUnverified},
+		"open newest group": {func(s scriptedSubscription) { s.openGroup(1, wholeFrame) }, media.ResultUnknown},
+		"partial frame":     {func(s scriptedSubscription) { s.openGroup(1, wholeFrame+partialFrame) }, media.ResultUnknown},
+		"open older group":  {func(s scriptedSubscription) { s.openGroup(1, wholeFrame); s.sendGroups(2) }, media.ResultUnknown},
+		"overtaken group":   {func(s scriptedSubscription) { s.sendGroups(1, 3) }, media.ResultUnknown},
+		"unused numbers": {func(s scriptedSubscription) {
+			s.sendGroups(10)
+			advanceTime(3 * time.Second)
+			s.sendGroups(20)
+		}, media.ResultUnverified},
+	}, func(t *testing.T, c closeCase) {
+		viewer, subscription := startScriptedTrack(t, publisherConfig)
+		subscription.sendGroups(0)
+		c.sendRest(subscription)
+		subscription.sendFIN()
+		advanceTime(2 * linkDelay)
+		subscription.source.Dialer.Close(transport.CodeCancelled, "")
+		viewer.endPublication()
+		advanceTime(2 * media.SettleTimeout)
+		_, outcomes := viewer.getHistory()
+		require.Equal(t, []outcome{{result: c.expected, reason: media.EndCompleted}}, outcomes)
+	})
+}
