@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -234,6 +235,27 @@ func TestProbeReportsTheRateAndTheRoundTrip(t *testing.T) {
 		assert.Positive(t, min(report.BitsPerSecond, report.RoundTripMilliseconds))
 		openScriptedStream(t, session, []byte{v1.StreamProbe})
 		assert.Equal(t, describeReset(transport.ConvertStreamCode(session.GetProtocol(), transport.CodeCancelled)), stream.readError(), "a further stream replaces it")
+	})
+}
+
+func TestSecondSetupClosesAWebSocketSession(t *testing.T) {
+	runCases(t, map[string]bool{"viewer": false, "publisher": true}, func(t *testing.T, isPublisher bool) {
+		r, setup := startRelay(t, "a"), v1.Lite06.AppendSetup([]byte{v1.StreamSetup}, v1.Setup{})
+		session, err := dialWebSocket(t.Context(), r.GetClientAddress(), transport.ProtocolLite06)
+		require.NoError(t, err)
+		defer session.Close(transport.CodeCancelled, "")
+		c := &liteClient{Session: session, t: t, version: v1.Lite06}
+		require.NoError(t, c.sendStream(setup))
+		if isPublisher {
+			c.servePublication("live/a", &numberedTrack{})
+			r.observeAll().waitForEvents("live/a", active)
+			frames := connectClient(t, r.GetClientAddress()).subscribeTrack("live/a", numberedTrackName)
+			waitUntil(t, "a frame arrives", func() bool { return len(frames.getFrames()) > 0 })
+		}
+		require.NoError(t, c.sendStream(v1.Lite06.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: 99})))
+		_ = c.sendStream(setup) // Its FIN can follow the close.
+		waitUntil(t, "the session is closed", func() bool { return c.Context().Err() != nil })
+		require.ErrorContains(t, context.Cause(c.Context()), "second SETUP")
 	})
 }
 

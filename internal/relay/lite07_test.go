@@ -36,6 +36,14 @@ func (c *lite07Client) getIdentity(startIndex int) v1.Identity {
 	return readLocked(&c.mutex, func() v1.Identity { return c.claims[startIndex].Identity })
 }
 
+func dialWebSocket(ctx context.Context, address, protocol string) (transport.Session, error) {
+	conn, _, err := websocket.Dial(ctx, "ws://"+address, &websocket.DialOptions{Subprotocols: []string{"qmux-02." + protocol}}) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		return nil, err
+	}
+	return qmux.NewSession(conn, qmux.Config{StreamWindowBytes: 1 << 20, ConnectionWindowBytes: 1 << 20, MaxIncomingStreams: 100, IdleTimeout: time.Hour}), nil
+}
+
 func TestLite07OnWebTransportAndWebSocket(t *testing.T) {
 	type dialFunction func(ctx context.Context, address string) (transport.Session, error)
 	runCases(t, map[string]dialFunction{
@@ -43,11 +51,7 @@ func TestLite07OnWebTransportAndWebSocket(t *testing.T) {
 			return clientquic.Dial(ctx, "https://"+address, clientquic.DialOptions{TLS: unverifiedTLS, Protocol: transport.ProtocolLite07})
 		},
 		"WebSocket": func(ctx context.Context, address string) (transport.Session, error) {
-			conn, _, err := websocket.Dial(ctx, "ws://"+address, &websocket.DialOptions{Subprotocols: []string{"qmux-02." + transport.ProtocolLite07}}) //nolint:bodyclose // The library closes it.
-			if err != nil {
-				return nil, err
-			}
-			return qmux.NewSession(conn, qmux.Config{StreamWindowBytes: 1 << 20, ConnectionWindowBytes: 1 << 20, MaxIncomingStreams: 100, IdleTimeout: time.Hour}), nil
+			return dialWebSocket(ctx, address, transport.ProtocolLite07)
 		},
 	}, func(t *testing.T, dial dialFunction) {
 		r, o, track := startRelay(t, "a"), newObserver(t), &numberedTrack{}

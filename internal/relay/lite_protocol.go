@@ -49,6 +49,8 @@ func (p *liteProtocol) startSession() bool {
 	_, isOpen := p.exchangeSetup()
 	if isOpen && p.conn != nil {
 		p.refuseReceiveStreams()
+	} else if isOpen {
+		go p.acceptReceiveStreams(p)
 	}
 	return isOpen
 }
@@ -86,12 +88,13 @@ func (p *liteProtocol) openPublisherLocked() (confirmer publisher.Client, hasEch
 		p.inputMutex.Lock()
 		p.acceptsGroups = true
 		p.inputMutex.Unlock()
-		go func() {
-			<-p.hasSetup // SETUP has a unidirectional stream too.
-			if p.startGroupInput(); p.conn != nil {
+		if p.conn != nil { // On WebSocket, startSession accepts the streams.
+			go func() {
+				<-p.hasSetup // SETUP has a unidirectional stream too.
+				p.startGroupInput()
 				p.acceptDatagrams()
-			}
-		}()
+			}()
+		}
 	}
 	return sender, p.usesRecords()
 }

@@ -81,6 +81,16 @@ func (p *liteProtocol) exchangeSetup() (setup liteSetup, isOpen bool) {
 	return setup, err == nil
 }
 
+// readReceiveStream refuses the groups of a WebSocket client until it publishes.
+func (p *liteProtocol) readReceiveStream(stream transport.ReceiveStream, streamType uint64) (readBody func()) {
+	p.inputMutex.Lock()
+	isRefused := streamType == v1.StreamGroup && !p.acceptsGroups
+	if p.inputMutex.Unlock(); isRefused {
+		return nil
+	}
+	return p.client.readReceiveStream(stream, streamType)
+}
+
 // refuseReceiveStreams looks for a second SETUP until the client publishes. It keeps no goroutine while no stream arrives.
 func (p *liteProtocol) refuseReceiveStreams() {
 	p.inputMutex.Lock()

@@ -12,7 +12,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/media"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -98,10 +97,9 @@ func TestMoQTPublisherKeepsItsSessionWithLargeIncompleteObjects(t *testing.T) {
 		}
 		writers.Wait()
 		time.Sleep(time.Second)
-		violation := context.Cause(publisher.Context())
-		if violation != nil {
-			r.waitForLog("closed a session whose incomplete frames")
-		}
-		testsupport.ExpectFailure(t, violation)
+		require.NoError(t, context.Cause(publisher.Context()))
+		require.LessOrEqual(t, r.getStatus().Counts.MediaMemoryBytes, int64(media.MaxObjectBytes*3/2))
+		publisher.publishSparseGroups(trackCount, 1)
+		waitUntilEqual(t, media.MaxRanges, func() uint64 { return r.getStatus().Counters.Frames })
 	})
 }

@@ -180,6 +180,12 @@ func TestMoQTTrackDoesNotEndCleanlyAfterALoss(t *testing.T) {
 			m.viewer.waitForObjects("1/0 #0 1.0") // So the message has arrived too.
 			m.publisher.Close()
 		}, "missing or unknown"},
+		"the close discards an overtaken group": {func(m *moqtTrack) {
+			m.upstream.sendMessage(moqt.Message{Type: moqt.TypePublishDone, Code: moqt.DoneTrackEnded, StreamCount: moqt.Draft18.UnknownStreamCount})
+			_ = m.publisher.writeSubgroup(moqt.Subgroup{Group: 2, IsGroupEnd: true}, 0).Close() // The viewer's FIN shows that it has succeeded.
+			m.viewer.waitForObjects("2/0 #0 2.0", "2/0 FIN")
+			m.publisher.Close()
+		}, "missing or unknown"},
 		"the publisher fails the track":    {func(m *moqtTrack) { m.upstream.sendMessage(moqt.Message{Type: moqt.TypePublishDone, StreamCount: 1}) }, "failed"},
 		"the publisher resets the request": {func(m *moqtTrack) { m.upstream.Cancel() }, "failed"},
 		"the publisher is killed":          {func(m *moqtTrack) { m.publisher.Kill() }, "unreachable"},

@@ -199,6 +199,11 @@ func (u *upstream) limitClosedGroups(maxCount int) {
 	}
 }
 
+// lacksConsecutiveGroup reports whether a group may still be in flight behind a later one, in a track that has had no unused number.
+func (u *upstream) lacksConsecutiveGroup() bool {
+	return u.gapEnd != 0 && u.settledEnd == u.firstGroup && len(u.begun) > 1
+}
+
 func (u *upstream) settleGaps() { u.settleGapsBefore(u.endGroup) }
 
 // settleGapsBefore assumes that the publisher has not used the numbers that have had no input.

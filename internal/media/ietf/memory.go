@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/driver"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // groupBytes includes the entries of a group in logWriter.groups, logWriter.finished and logWriter.begun.
@@ -22,6 +24,21 @@ func (u *upstream) updateGroupBytes(g *group) {
 	if heldBytes := groupBytes + cap(g.ids)*media.RangeBytes + cap(g.finishedSubgroups); heldBytes > g.heldBytes && u.groups[g.next.Group] == g {
 		u.addHeldBytes(heldBytes - g.heldBytes)
 		g.heldBytes = heldBytes
+	}
+}
+
+// GetBroadcast implements driver.InputTransfer.
+func (u *upstream) GetBroadcast() string {
+	if u.isClosed {
+		return ""
+	}
+	return u.track.Broadcast
+}
+
+// Shed implements driver.InputTransfer. The session keeps its other tracks.
+func (u *upstream) Shed(*driver.Stream) {
+	if !u.isClosed {
+		u.failTrack(transport.CodeOverloaded)
 	}
 }
 

@@ -208,6 +208,7 @@ func (u *upstream) addReader(r *objectReader) {
 		r.group.streamCount++
 		u.hasSubgroups = u.hasSubgroups || r.group.streamCount > 1
 	}
+	r.stream.SetTransfer(u)
 	r.stream.SetReader(r)
 	r.stream.SetPaused(r.fetch == nil && u.fill.isPending && r.subgroup.Group == u.firstGroup)
 }

@@ -336,7 +336,8 @@ func (u *upstream) finishLog(isQuiet bool) {
 	case u.done.Code != moqt.DoneGoingAway && !hasLeft:
 		reason, code = media.EndFailed, convertError(u.done)
 	}
-	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput(), u.hasAllStreams(), reason == media.EndLeft)
+	lacksGroup := reason == media.EndCompleted && u.lacksConsecutiveGroup()
+	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput() && !lacksGroup, u.hasAllStreams(), reason == media.EndLeft)
 	u.openLog().End(reason, uint64(code))
 	u.closeUpstream()
 	u.reviewBackfill()
