@@ -53,5 +53,24 @@ So the claims of a contested backlog must cross the mesh within 8 s. In the run 
 
 ## One slow link holds all starts
 
-A model tester found this cost, which is open. With one takeover in a backlog behind a link of 1 Mbit/s, a relay with a quarter of a core started another origin's uncontested names after 5.7 to 7.4 s, in 4 of 4 runs. Without the hold that took 0.1 s.
-The hold stays, because it replaces hundreds of thousands of false ends by late starts. Nothing was tried. A hold that ends once the backlog waits for a link, and not for the CPU, would keep the gain.
+A model tester found this cost of the first version. With one takeover in a backlog behind a link of 1 Mbit/s, a relay with a quarter of a core started another origin's uncontested names after 5.7 to 7.4 s, in 4 of 4 runs. Without the hold that took 0.1 s.
+
+Only a higher ID can end a publication, and the live sets list the IDs whose claims are missing. The table has one run per figure with 150 relays on 8 cores of a busy host, and the seed 41003.
+The number of takeovers is the steadier figure: the time of the cold table varied by 2 s with the other load, and false ends begin at 8 s.
+
+| What passes the hold | Takeovers, thousands |
+| --- | --- |
+| Nothing, as before | 268; 207 |
+| A claim that follows its listing within two ticks | 435 |
+| **An ID above all missing ones, also later in the hold** | 261 |
+| Either | 422. With 600 relays on 32 cores it had 16,622 false ends, after 10.6 s. |
+| Only a claim that is both | 270 |
+| An ID above all missing ones, from 3 s after the hold began | 288 |
+
+That a timely claim is no part of a backlog was a wrong guess. A relay passes on a live set about as late as the first claims, so many claims of a cold table look timely.
+A hold that ends once the backlog waits for a link was not built: a relay cannot see why its peer is slow, and the late claim ends the name either way.
+
+With the rule for IDs, the tester's case starts those names after 0.10 to 0.16 s. `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin` fails without it.
+
+**Still open:** a start waits for the slow link if the origin behind it has listed a higher ID before that start's claim arrives, within 3 s of the hold's beginning. That takes a further start there, and a long path or a slow clock at the other origin.
+The missing claim can then be a real rival. `TestLaterStartBehindASlowLinkDelaysNoStartOfAnotherOrigin` is an expected failure.

@@ -110,11 +110,31 @@ func TestNameThatStartsBeforeItsBacklogShowsRestartsInTime(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
+// The claims of 2,000 names take several ticks, so they are late too.
 func TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin(t *testing.T) {
+	for _, nameCount := range []int{1, 2000} {
+		m := startBacklog(t, backlogLateness, "contested", 0)
+		m.edge.GetEndpoint(m.other).ReadBytesPerSecond = 1_500_000
+		runLateTicks(m.Mesh, backlogLateness, time.Second)
+		names := nodetest.GenerateNames(2*backlogNameCount, nameCount)
+		m.other.Publish(names...)
+		runLateTicks(m.Mesh, backlogLateness, 2*time.Second)
+		for _, name := range names {
+			require.NotNil(t, m.edge.FindAnnounced(name), name)
+		}
+		require.Less(t, m.edge.CountAnnounced(), backlogNameCount, "the names of older are still held")
+	}
+}
+
+// The claim of other arrives after newer has listed a higher ID, which could be of the same name.
+func TestLaterStartBehindASlowLinkDelaysNoStartOfAnotherOrigin(t *testing.T) {
 	const startTimeout = 3 * time.Second
 	m := startBacklog(t, backlogLateness, "contested", 0)
 	runLateTicks(m.Mesh, backlogLateness, time.Second)
+	m.other.GetEndpoint(m.edge).Delay = 2 * timing.Tick
 	m.other.Publish("uncontested")
+	runLateTicks(m.Mesh, backlogLateness, timing.Tick)
+	m.newer.Publish("newest")
 	runLateTicks(m.Mesh, backlogLateness, startTimeout)
 	var violation error
 	if m.edge.FindAnnounced("uncontested") == nil {
