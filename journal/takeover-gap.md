@@ -15,6 +15,10 @@ Until the takeover a relay has the same input whether or not they have left, so 
 
 In a line with links of 20 ms the gap is 190 to 310 ms. It is the round trip to the new publisher, and the wait for its origin's next ping.
 
+A model tester's case restarts a relay, and lets a new client publish its 3,000 names, which is a takeover. Version 0.4 passes it, because it wrote each end and start together. It now fails by design.
+With 100, 1,000, 1,100 and 3,000 names the longest gap was 203, 256, 765 and 713 ms, in one run each. The step is the 400 ms that a subscriber gets for reading more than 1,024 ends.
+Exempting takeovers from that was not built: both publishers can leave while those ends are being read, and the starts would be reappearances.
+
 ## What the gap broke
 
 | Failure | Resolution |
