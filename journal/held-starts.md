@@ -70,7 +70,9 @@ The number of takeovers is the steadier figure: the time of the cold table varie
 That a timely claim is no part of a backlog was a wrong guess. A relay passes on a live set about as late as the first claims, so many claims of a cold table look timely.
 A hold that ends once the backlog waits for a link was not built: a relay cannot see why its peer is slow, and the late claim ends the name either way.
 
-With the rule for IDs, the tester's case starts those names after 0.10 to 0.16 s. `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin` fails without it.
+With three other seeds, alternately, the cold table took 8.0, 7.4 and 8.0 s before the rule for IDs, and 7.8, 7.7 and 6.9 s with it. Those had 184, 317 and 256 thousand takeovers against 314, 266 and 278, and no false end.
+
+With that rule, the tester's case starts those names after 0.10 to 0.16 s. `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin` fails without it.
 
 **Still open:** a start waits for the slow link if the origin behind it has listed a higher ID before that start's claim arrives, within 3 s of the hold's beginning. That takes a further start there, and a long path or a slow clock at the other origin.
 The missing claim can then be a real rival. `TestLaterStartBehindASlowLinkDelaysNoStartOfAnotherOrigin` is an expected failure.
