@@ -53,3 +53,12 @@ With 40,000 exported names and no traffic, a link's review takes 54 to 63 ms of 
 An external relay passes on one publisher of a name, and a border offers a new one only after its own gap. Takeovers therefore add up, by about 2 s for each external relay, and a successor that vanishes hides the standby until its lease expires.
 Offering a publication during the gap would shorten that, but would let the external relay's own subscribers see a name reappear.
 Withdrawing a silent publisher early would end it at the relays that still announce it, if it is only late.
+
+Two fixes were built later, and both were discarded because each trades one wrong answer for another:
+
+| Option | Gain | Cost |
+| --- | --- | --- |
+| Withdraw a publication that has been silent for 2 s while the border has newer evidence of another through that link | All 25 departure times of a scan of the standby test's scenario pass, against 20. Of 10,000 schedules of `external`, the same 3 still have a missing name. | A pause of 3.9 s at the successor's origin causes a restart that it did not cause before. |
+| Repeat the only route after 2 s if it has crossed an external relay and has lost a relay of its hop list | `TestObsoleteHopListOfTheOnlyRouteNamesNoExternalRelay` passes. | One reroute restarts a live name for the external relay's subscribers: 4,573 ends instead of 4,520 in 600 schedules of `external-detours`, none of which has the missing name. |
+
+`reviewLostRoutes` visits every name four times a second. With 40,000 names that takes 1.0 to 1.8 ms a second, of 28 to 51 ms for all of `Link.Run` (three runs on a busy host), so it got no index.

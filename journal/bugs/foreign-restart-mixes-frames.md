@@ -15,3 +15,9 @@
 - **Still open** for other publishers: the old last group passes if the first new one takes over 0.7 s (`TestCachedGroupOfASlowForeignPublisherDoesNotPassAsANewOne`), or if only another subscriber of `moq-relay` had the idle track.
   Dropping a single group is no fix. Whether `moq-relay` keeps the tracks depends on whether `run_front` runs between the Ended and the Active, which no message shows.
   A cached catalog and the only group of the new catalog therefore arrive as the same bytes, and `position_cursor` in `lite/publisher.rs` states no group in SUBSCRIBE_OK.
+- **Further options,** from the source of `moq-net` 0.3.18. None was built:
+  - A request that avoids the cache. It is keyed by the path and the subscriber's hop (`FrontKey` in `model/origin.rs`), and a session fixes that hop once.
+  - A comparison with the previous publication's last group. The border may never have had that, and a publisher usually repeats its catalog byte for byte. To withhold it would stop those viewers.
+  - A query before each group. It shows no restart that has yet to reach the neighbor, so it adds a round trip to every group and leaves that case open.
+
+  In the expected failure above, the border gets the same input as in `TestForeignPublisherThatStartsANameAgainCausesOneRestart` but for a payload that it has never seen, and that test requires the frames.
