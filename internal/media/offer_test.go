@@ -350,3 +350,29 @@ func TestDrainingOriginDoesNotWaitForAViewerThatHasChangedItsRoute(t *testing.T)
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+// The peer link delays the first messages of the viewer.
+func TestOriginWithATrimmedLogAwaitsAFirstRequest(t *testing.T) {
+	runViewer := func(delay time.Duration) *handover {
+		h := newHandover(t, 1, true, Preferences{})
+		h.limitLogBytes(10 * handoverObjectBytes)
+		h.publisher.writeGroups(handoverObjectCount/2, handoverObjectBytes)
+		h.viewer.Close()
+		h.runUntilIdle()
+		h.peerLink.isBlocked = true
+		h.viewer = h.addEdgeViewer(ViewerConfig{HasStart: true})
+		h.publisher.End(EndCompleted, 0)
+		h.advanceAndExit(delay)
+		h.peerLink.isBlocked = false
+		h.advanceAndExit(SettleTimeout)
+		require.Equal(t, ResultComplete, h.publisher.GetResult())
+		return h
+	}
+	complete := makeReception(handoverObjectCount, ResultComplete)
+	require.Equal(t, complete, runViewer(RetryInterval/2).viewer.getReception())
+	var violation error
+	if late := runViewer(2 * RetryInterval).viewer.getReception(); late.objectCount < complete.objectCount {
+		violation = fmt.Errorf("the result of the writer is complete, although a viewer whose first request took 2 s has %d objects", late.objectCount)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
