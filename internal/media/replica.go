@@ -91,12 +91,16 @@ func (r *replica) mergeInfo(info LogInfo) {
 	r.head = getLater(r.head, info.Head)
 	hasMoved := r.mergeLocation(info)
 	if r.end.IsAssumed && (hasMoved || r.end.Range.Start.IsBefore(r.head) || !info.HasEnded && !info.IsUnverified) {
-		r.revokeAssumption(r.end.Range)
-		r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
+		r.revokeAssumedEnd()
 	}
 	if info.HasEnded {
 		r.endTime, r.isStopped = min(r.endTime, r.node.now-info.EndAge), r.isStopped || info.IsStopped
 	}
+}
+
+func (r *replica) revokeAssumedEnd() {
+	r.revokeAssumption(r.end.Range)
+	r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
 }
 
 // storeRecord merges a valid record into the cache, and reports whether any of it was new.
@@ -107,6 +111,9 @@ func (r *replica) storeRecord(record Record) (isNew bool) {
 	case record.Kind == RecordEmpty:
 		isNew = r.storeEmpty(record)
 	case !r.end.Range.Contains(record.Range.Start):
+		isNew = r.storeObject(record)
+	case r.end.IsAssumed && !r.header.IsUnverified: // An adapter has taken a move of the publisher for its departure.
+		r.revokeAssumedEnd()
 		isNew = r.storeObject(record)
 	}
 	if isNew {

@@ -10,5 +10,5 @@
 - **Tests:** `TestPeerOfThePreviousReleaseGetsTheFirstGroupOfALogThatHasJustBegun`, `TestStallOfAPeerOfThePreviousReleaseAtATakeoverLosesNoFrame`, `TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports`.
 - **Cost:** Behind 0.3, a viewer can start up to 1 s earlier in a new log. The result of a replaced track that is idle takes 4.55 or 13 s, and the completion of its successor waits for that. The successor's frames do not.
 - **Still open:** Both ends of a simulated link are the current adapter. A real relay of 0.3 that already has the log starts a further subscriber at its newest group (`TestViewerGetsTheFirstGroupOfALogThatBeganDuringAShortWait`).
-  An end that is assumed during a move can hide the last frames (`TestAssumedEndOfAMovedLogHidesNoObject`, `TestAssumedDepartureHidesNoObject`), and so can a stall that outlasts the wait (`TestLongStallOfASparseTrackAtATakeoverHidesNoObject`).
+  An end that is assumed during a move can hide the last frames (`TestAssumedEndOfAMovedLogHidesNoObject`; [another case is fixed](assumed-end-discards-later-objects.md)), and so can a stall that outlasts the wait (`TestLongStallOfASparseTrackAtATakeoverHidesNoObject`).
   Of 50,000 new schedules, 3 had a silent loss, and [one of those](start-without-a-result.md) is fixed.

@@ -38,11 +38,6 @@ func TestFailbackThroughThePreviousReleaseRevokesATakeover(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
-// The last object is lacking before a departure whose position an adapter has assumed.
-func TestAssumedDepartureHidesNoObject(t *testing.T) {
-	testsupport.ExpectFailure(t, findViolations(t, makeReportSetup(t), 821016090, violationSilentLoss))
-}
-
 // An adapter takes a sparse track for idle after one lease.
 func TestLongStallOfASparseTrackAtATakeoverHidesNoObject(t *testing.T) {
 	testsupport.ExpectFailure(t, findViolations(t, makeReportCallSetup(t), 810009305, violationSilentLoss))

@@ -162,3 +162,9 @@ func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
 	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
 	assert.Empty(t, s.runSeed(830118652).violations)
 }
+
+// In each seed an object arrives after a departure whose position an adapter has assumed.
+func TestAssumedDepartureHidesNoObject(t *testing.T) {
+	assert.Empty(t, makeReportSetup(t).runSeed(821016090).violations)
+	assert.Empty(t, makeReportCallSetup(t).runSeed(1100002231).violations)
+}
