@@ -32,9 +32,9 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 	switch {
 	case s.Goal.IsRollback:
 	case goal.IsRollback:
-		carried = s.collectUpgrade().Records
+		carried = s.collectUpgrade(goal.Expected.Version).Records
 	case s.IsFinished:
-		next.Finished, carried = s.collectUpgrade(), nil
+		next.Finished, carried = s.collectUpgrade(""), nil
 	default:
 		next.Finished = s.Finished
 	}
@@ -51,25 +51,28 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 	return false
 }
 
-// collectUpgrade returns the records of s.Goal, and those of s.Finished if s.Goal has only continued that.
-func (s *State) collectUpgrade() upgrade {
+// collectUpgrade returns the records of s.Goal, and those of s.Finished if s.Goal has only continued that,
+// or if it began at restoredVersion, which may be empty.
+func (s *State) collectUpgrade(restoredVersion string) upgrade {
 	if len(s.Records) == 0 {
 		return s.Finished
 	}
 	collected, targetVersion := upgrade{[][]string{s.Goal.Command}, maps.Clone(s.Records)}, s.Goal.Expected.Version
 	isKnownCommand := slices.ContainsFunc(s.Finished.Commands, func(command []string) bool { return slices.Equal(command, s.Goal.Command) })
+	originalVersions, isSeparateChange := map[string]bool{}, false
 	for _, relay := range s.Records {
-		if relay.Phase != phaseReplaced {
-			continue
-		}
-		// Another command that keeps the version changes something else, such as the configuration, and is rolled back by itself.
-		if targetVersion = relay.Process.Version; targetVersion == relay.Original.Version && !isKnownCommand {
-			return collected
+		if originalVersions[relay.Original.Version] = true; relay.Phase == phaseReplaced {
+			// Another command that keeps the version changes something else, such as the configuration, and is rolled back by itself.
+			targetVersion = relay.Process.Version
+			isSeparateChange = isSeparateChange || targetVersion == relay.Original.Version && !isKnownCommand
 		}
 	}
 	for name, earlier := range s.Finished.Records {
-		// A known command that has replaced no relay yet is taken to deploy what it did before.
-		if earlier.Process.Version == targetVersion || targetVersion == "" && isKnownCommand {
+		originalVersion := earlier.Original.Version
+		wasUpgraded := originalVersion != "" && originalVersion != earlier.Process.Version
+		// A goal that has replaced no relay yet is a further stage if it has a known command, or began at the same version.
+		isFurtherStage := targetVersion == "" && (isKnownCommand || wasUpgraded && originalVersions[originalVersion])
+		if isFurtherStage || earlier.Process.Version == targetVersion && !isSeparateChange || wasUpgraded && originalVersion == restoredVersion {
 			merged := *earlier
 			if later := s.Records[name]; later != nil {
 				merged = *later

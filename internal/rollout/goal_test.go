@@ -38,17 +38,40 @@ func TestRollbackRevertsAnUpgradeWhoseContinuationHasStoppedAtItsCanary(t *testi
 			require.NoError(t, upgrade.ReplaceRelays(t.Context()))
 			continuation := m.newRollout("new")
 			continuation.Options.Expected.Protocol = "v2"
-			setDefects := func(defect string) {
-				for _, relay := range m.relays {
-					relay.defect = defect
-				}
-			}
-			setDefects("command fails")
+			m.setDefects("command fails")
 			require.Error(t, continuation.ReplaceRelays(t.Context()))
-			setDefects("")
+			m.setDefects("")
 			require.NoError(t, m.newRollout("old").ReplaceRelays(t.Context()))
 			require.Contains(t, m.output.String(), "20 relays: 20 with old v1")
 		})
+	}
+}
+
+func TestRollbackRevertsAnUpgradeAfterAnotherCommandHasFailedAtItsCanary(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		firstAddresses  []string
+		expectedVersion string
+	}{"second stage": {firstAddresses: []string{"g00"}}, "stated version": {expectedVersion: "old"}} {
+		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+			first := m.newRollout("new")
+			first.Options.OnlyAddresses = testCase.firstAddresses
+			require.NoError(t, first.ReplaceRelays(t.Context()))
+			second := m.newRollout("new")
+			second.Options.Command = []string{"second"}
+			m.setDefects("command fails")
+			require.Error(t, second.ReplaceRelays(t.Context()))
+			m.setDefects("")
+			rollback := m.newRollout("old")
+			rollback.Options.Expected.Version = testCase.expectedVersion
+			require.NoError(t, rollback.ReplaceRelays(t.Context()))
+			require.Empty(t, m.listNames("new"), name)
+		})
+	}
+}
+
+func (m *modelFleet) setDefects(defect string) {
+	for _, relay := range m.relays {
+		relay.defect = defect
 	}
 }
 
