@@ -31,8 +31,9 @@ type AccessLog struct {
 	isEnabled    atomic.Bool
 	// isFailing is set while a write is being retried, and needsSync from a write until SyncFile.
 	isFailing, needsSync atomic.Bool
-	// lastFile is that of the latest write. It belongs to the writer's goroutine.
+	// lastFile and lastInfo are those of the latest write. They belong to the writer's goroutine.
 	lastFile *os.File
+	lastInfo os.FileInfo
 	// writeFile is (*os.File).Write except in tests.
 	writeFile func(*os.File, []byte) (int, error)
 
@@ -110,7 +111,11 @@ func (l *AccessLog) writeToFile(record []byte) (int, error) {
 			return 0, os.ErrClosed
 		}
 		if file != l.lastFile {
-			remainder, l.lastFile = selectRemainder(file, record, remainder), file
+			info, err := file.Stat()
+			if isSameStream := err == nil && !info.Mode().IsRegular() && os.SameFile(info, l.lastInfo); !isSameStream {
+				remainder = selectRemainder(file, record, remainder)
+			}
+			l.lastFile, l.lastInfo = file, info
 		}
 		byteCount, err := l.writeFile(file, remainder)
 		if l.needsSync.Store(true); err == nil {
