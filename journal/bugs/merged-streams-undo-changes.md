@@ -10,3 +10,11 @@
 
 - **Cost:** If only one relay takes a move for an end, and is lost before it starts the name again, the name returns after 5 s.
 - **Open:** A second publisher at a followed relay that has just been cut off takes the name over until that relay reports its isolation (`TestTakeoverAtARelayThatIsCutOffRestartsNothing`). Waiting for all streams [caused reappearances](merged-streams-delay-ends.md). Waiting for two was not tried.
+
+The same tester then found three more:
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a drain, a name with a standby ended for 2 s. | At its exit the draining relay returned to its own publication, and the merge followed that move. | A move to a lower ID needs all counted streams. | `TestMoveToAnOlderPublicationNeedsAllRelays` |
+| A departed publication started from a late stream. | The stream that had set the gate passed it with any ID. | No stream starts a departed ID. | A case of `TestSeveralStreamsOutputEachChangeOnce` |
+| After an outage of the command's network, differences replaced the events. | The first probe to get through chose the relay. | The relay that has the position is probed again, for up to 1 s. | `TestRelayWithThePositionIsPreferredAfterAnOutage` |

@@ -179,7 +179,8 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 	isEndAtOrigin := event.Type == events.TypeEnd && s.isTimely() && event.OriginID == identity.DeriveRelayID(s.relayName)
 	switch {
 	case !s.isCounted && !isEndAtOrigin:
-	case event.Type == events.TypeMove && e.isLive() && e.live.equals(previous.publication):
+	case event.Type == events.TypeMove && e.isLive() && e.live.equals(previous.publication) && (changed.id > e.live.id || !e.isClaimed()):
+		// A relay that loses its route, as at the end of its drain, returns to an older publication while the others keep the newer one.
 		d.setGate(event.Name, e, s, event.Cause, now)
 		d.outputStart(event.Name, e, events.TypeMove, changed, now)
 	case event.Type == events.TypeEnd:

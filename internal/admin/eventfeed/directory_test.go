@@ -186,6 +186,10 @@ func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
 				"end x 1 takeover", "start x 3 takeover", "end x 3 departure", "wait 100ms", "start x 1 failover", "wait 1s", "wait 9s",
 			},
 		},
+		"only a late relay has had a takeover, and then starts a departed publication": {
+			[]string{"end x 1 departure", "b: end x 1 takeover", "b: start x 2 takeover", "b: end x 2 departure", "b: start x 1 failover", "b: end x 1 departure", "wait 9s"},
+			[]string{"end x 1 departure", "start x 2 takeover", "end x 2 departure", "wait 9s"},
+		},
 		"the departure of another publication ends nothing": {
 			[]string{"end x 1 takeover", "start x 2 takeover", "b: end x 1 departure", "wait 9s"}, []string{"end x 1 takeover", "start x 2 takeover", "wait 9s"},
 		},
@@ -211,6 +215,12 @@ func TestNameThatEndsDuringAMoveStartsOnlyOnEvidenceFromAfterItsEnd(t *testing.T
 	steps := []string{"snapshot x 100", "b: snapshot x 100", "end x 100 departure", "b: move x 101 move", "wait 1s"}
 	require.Equal(t, []string{"end x 100 departure", "wait 1s", "wait 9s"}, runScript(append(steps, "b: end x 101 departure", "wait 9s")...))
 	require.Equal(t, []string{"end x 100 departure", "wait 1s", "start x 101 publish"}, runScript(append(steps, "start x 101 publish")...))
+}
+
+func TestMoveToAnOlderPublicationNeedsAllRelays(t *testing.T) {
+	steps := []string{"snapshot x 100", "b: snapshot x 100", "move x 101 move", "b: move x 101 move", "move x 100 move", "wait 9s"}
+	require.Equal(t, []string{"move x 101 move", "wait 9s"}, runScript(steps...))
+	require.Equal(t, []string{"move x 101 move", "wait 9s", "move x 100 move"}, runScript(append(steps, "b: move x 100 move")...))
 }
 
 func TestTakeoverAtARelayThatIsCutOffRestartsNothing(t *testing.T) {

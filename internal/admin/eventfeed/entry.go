@@ -60,10 +60,10 @@ func (g *gate) admitsClaim(c *claim) bool {
 	switch {
 	case g == nil || g.hasExpired(c.stream.completeUntil) && !c.stream.isResuming:
 		return true
-	case c.stream == g.reporter && !c.receivedAt.Before(g.setAt):
-		return true
 	case slices.Contains(g.departedIDs, c.id):
 		return false
+	case c.stream == g.reporter && !c.receivedAt.Before(g.setAt):
+		return true
 	case g.cause == events.CauseDeparture && (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun):
 		return false // A publisher that ends a name while it moves ends both publications.
 	}

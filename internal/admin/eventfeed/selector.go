@@ -198,7 +198,7 @@ func (s *Selector) selectRelay(ctx context.Context, request search) (probe, erro
 			case result.err != nil:
 				errs = append(errs, fmt.Errorf("%s: %w", admin.RedactAddress(result.address), result.err))
 			case result.health.isHealthy():
-				return result, nil
+				return s.preferPrevious(ctx, request, result), nil
 			case !request.mustBeHealthy && (fallback.address == "" || result.address == request.previous):
 				fallback = result
 			}
@@ -208,4 +208,17 @@ func (s *Selector) selectRelay(ctx context.Context, request search) (probe, erro
 		return fallback, nil
 	}
 	return fallback, fmt.Errorf("no relay serves events (%d tried): %v", len(candidates), errors.Join(errs[:min(len(errs), maxReportedErrors)]...)) //nolint:errorlint // A timeout of one relay is not that of a stream.
+}
+
+// preferPrevious probes request.previous again: after an outage of the local network, any earlier probe can be the first to get through.
+func (s *Selector) preferPrevious(ctx context.Context, request search, found probe) probe {
+	if request.previous == "" || request.previous == found.address || slices.Contains(request.failed, request.previous) {
+		return found
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeInterval)
+	defer cancel()
+	if previous := s.probeRelay(ctx, request.previous); previous.err == nil && previous.health.isHealthy() {
+		return previous
+	}
+	return found
 }
