@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,9 +51,9 @@ type redirector func(index int, authority string) dialer
 type addressList struct {
 	addresses []*relayAddress
 	current   *relayAddress // Of the latest session.
-	// destination is the relay that the latest GOAWAY has named, until the next session begins. It may be nil.
-	destination *relayAddress
-	redirect    redirector // Nil if the client follows no GOAWAY.
+	// destinations are the relays that the latest GOAWAY has named, until the next session begins.
+	destinations []*relayAddress
+	redirect     redirector // Nil if the client follows no GOAWAY.
 	// accepting is that of the last session that ended without a refusal of the credentials, at acceptedUntil.
 	accepting     *relayAddress
 	acceptedUntil time.Time
@@ -86,21 +85,21 @@ func newAddressList(dialers []dialer, redirect redirector) *addressList {
 	return list
 }
 
-// setDestination takes only the host and the port of a GOAWAY's uri. The scheme, the path, the credentials
+// setDestination takes only the hosts and the ports of a GOAWAY's uri. The scheme, the path, the credentials
 // and the verification of the relay's certificate remain those of the current address.
 func (l *addressList) setDestination(uri string) {
-	if target, err := url.Parse(uri); err == nil && target.Host != "" && l.redirect != nil {
-		l.destination = &relayAddress{index: l.current.index, dial: l.redirect(l.current.index, target.Host)}
+	if hosts := v1.ParseGoawayURL(uri); len(hosts) > 0 && l.redirect != nil {
+		l.destinations = nil
+		for _, host := range hosts {
+			l.destinations = append(l.destinations, &relayAddress{index: l.current.index, dial: l.redirect(l.current.index, host)})
+		}
 	}
 }
 
-// listCandidates returns the destination, and then the addresses from the one after the current one.
+// listCandidates returns the first destination, the addresses from the one after the current one, and the other destinations.
 func (l *addressList) listCandidates() []*relayAddress {
-	nextIndex := l.current.index + 1
-	candidates := slices.Concat(l.addresses[nextIndex:], l.addresses[:nextIndex])
-	if l.destination != nil {
-		candidates = slices.Insert(candidates, 0, l.destination)
-	}
+	nextIndex, firstCount := l.current.index+1, min(1, len(l.destinations))
+	candidates := slices.Concat(l.destinations[:firstCount], l.addresses[nextIndex:], l.addresses[:nextIndex], l.destinations[firstCount:])
 	if !slices.Contains(candidates, l.current) { // An earlier destination.
 		candidates = append(candidates, l.current)
 	}
@@ -170,7 +169,7 @@ func (l *addressList) raceAddresses(ctx context.Context, policy dialPolicy) (tra
 			return connection{session, a}, err
 		}, func(loser connection) { loser.session.Close(transport.CodeCancelled, "") })
 	if err == nil {
-		l.current, l.destination = winner.address, nil
+		l.current, l.destinations = winner.address, nil
 	}
 	return winner.session, err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,21 +28,24 @@ func (r *scriptedRelay) sendGoaway() {
 
 func TestClientTriesTheDestinationOfAGoawayBeforeItsOwnAddresses(t *testing.T) {
 	for _, testCase := range []struct {
-		url, downAddress string
-		expected         []string
+		url, downAddresses string
+		expected           []string
 	}{
 		{"//named:1", "", []string{"first", "named:1"}},
 		{"http://user@named:1/other?jwt=x", "", []string{"first", "named:1"}},
 		{"//named:1", "named:1", []string{"first", "fallback"}},
+		{"//named:1?or=other%3A2", "named:1", []string{"first", "fallback"}},
+		{"//named:1?or=other%3A2&or=%5B%3A%3A1%5D%3A3", "named:1 fallback other:2", []string{"first", "[::1]:3"}},
 		{"::", "", []string{"first", "fallback"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { advanceTime(time.Minute) })
 			var connected recorder[string]
 			var sessions recorder[transport.Session]
+			var hasConnected atomic.Bool
 			newScriptedDialer := func(_ int, address string) dialer {
 				return func(context.Context, time.Duration, acceptor) (transport.Session, error) {
-					if address == testCase.downAddress {
+					if strings.Contains(testCase.downAddresses, address) || address == "first" && hasConnected.Swap(true) {
 						return nil, errors.New("relay is down")
 					}
 					link := transporttest.NewLink(t, transporttest.Options{})

@@ -25,7 +25,7 @@ type clientProtocol interface {
 	attachMediaLocked()
 	// openPublisherLocked is called at the first broadcast. It returns what confirms the client's names after a gate.
 	openPublisherLocked() (confirmer publisher.Client, hasEcho bool)
-	// sendGoaway may block. Each call of takeDestination uses a turn of another relay, and returns //HOST:PORT or "".
+	// sendGoaway may block. Each call of takeDestination uses a turn of another relay, and returns a URL or "".
 	// The result is what the client writes on the stream of the GOAWAY, or nil if the client reports no move.
 	sendGoaway(takeDestination func() string) (reply io.Reader)
 }

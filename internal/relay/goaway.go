@@ -11,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/steering"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // updateDestinationsLocked tells the peers where their drains may send clients: to this relay
@@ -101,13 +102,18 @@ func (c *client) requestMove(moves *moveWindow, deadline time.Time, steeredCount
 	moves.runMove(ctx, nameCount, func() io.Reader { return c.sendGoaway(steeredCount) })
 }
 
-// sendGoaway names the current destinations in turn.
+// sendGoaway names the current destinations in turn, each with the next ones as alternatives, since it may be full or have begun to drain.
 func (c *client) sendGoaway(steeredCount *atomic.Uint32) (reply io.Reader) {
 	return c.protocol.sendGoaway(func() string {
 		destinations := *c.relay.health.destinations.Load()
 		if len(destinations) == 0 {
 			return ""
 		}
-		return "//" + destinations[steeredCount.Add(1)%uint32(len(destinations))].Address
+		firstIndex := int(steeredCount.Add(1) % uint32(len(destinations)))
+		var addresses []string
+		for offset := range min(len(destinations), v1.MaxGoawayAddresses) {
+			addresses = append(addresses, destinations[(firstIndex+offset)%len(destinations)].Address)
+		}
+		return v1.FormatGoawayURL(addresses)
 	})
 }

@@ -55,7 +55,8 @@ func TestDrainSendsGoClientsToTheReadyEdgesOfItsGatewayInTurn(t *testing.T) {
 			urls = append(urls, readGoawayURL(t, session))
 		}
 		require.Empty(t, urls[0])
-		require.ElementsMatch(t, []string{"//first.test:4443", "//first.test:4443", "//second.test:4443", "//second.test:4443"}, urls[1:])
+		first, second := "//first.test:4443?or=second.test%3A4443", "//second.test:4443?or=first.test%3A4443"
+		require.ElementsMatch(t, []string{first, first, second, second}, urls[1:])
 		require.NoError(t, <-drainResult)
 	})
 }

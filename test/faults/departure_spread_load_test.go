@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -48,7 +49,8 @@ func TestDeparturesOfTenThousandClientsAreSpread(t *testing.T) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				goawayTimes = append(goawayTimes, time.Now())
-				actualCounts[session.GetGoawayURL()]++
+				destination, _, _ := strings.Cut(session.GetGoawayURL(), "?")
+				actualCounts[destination]++
 			})
 			return nil
 		})
