@@ -28,7 +28,7 @@ The relay reset PROBE, so a player on a slow downlink stayed on its highest rend
 | TRACK | Only a log has properties. Closing its viewer after the answer loses what the publisher writes in the client's next round trip. | The next SUBSCRIBE takes over that viewer. |
 | The timescale | A fixed one in microseconds needs no state, but rounds 90 kHz and 48 kHz. | The publisher's. A session remembers what it has stated, and uses its clock if a later log differs. |
 | The maximum age towards a publisher of 06 | 15 s also selects the start, so each first viewer would pull 15 s of history. 0 lets the publisher discard groups. | 0.5 s, and 15 s with a floor after SUBSCRIBE_OK. |
-| SUBSCRIBE_OK is withheld on an idle track | Waiting for it leaves TRACK unanswered. | The log starts 250 ms after TRACK_INFO without it. Such a log is not partial, so no earlier group is fetched, which is wrong if only congestion has delayed SUBSCRIBE_OK. |
+| SUBSCRIBE_OK is withheld on an idle track | Waiting for it leaves TRACK unanswered. | The log starts 250 ms after TRACK_INFO without it. Such a log is not partial, so no earlier group is fetched, which was [wrong](bugs/delayed-subscribe-ok.md) if only congestion had delayed SUBSCRIBE_OK. |
 | Old groups | `moq export hls` subscribes to no media, so no cache has them. | The log is partial, and the feed sends FETCH. |
 
 ## Applications of `@moq/net` on 05

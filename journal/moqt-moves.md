@@ -39,5 +39,29 @@ The seeded test found these after the four cases had passed.
 | A spliced log is the newest | When a PUBLISH ends, the name returns to an idle earlier session, whose cursor cut off the end of the track. |
 | A group with one stream shows a track without subgroups | The other streams of a log's first group can have ended before it. The next group was then closed early. |
 
-**What remains.** An old origin assumes a group's end after 0.5 s of silence. If a subgroup lags by more than a whole group when the publisher falls silent, its object is not
-requested, and the result is `unverified` (2 of 500 schedules that had groups of two objects).
+## Which groups a move requests
+
+An old origin assumes a group's end, or that an ID is unused, after 0.5 s of silence. It does so also while its publisher is cut off, so those records say nothing about a lagging subgroup.
+
+| Option | Outcome |
+| --- | --- |
+| The origin assumes nothing until a later object has arrived | Not built. The groups of an idle track would stay open, and origins of 0.4 would not change. |
+| Request only groups with a gap in their IDs | Not built. It misses a subgroup that has the last IDs, as in groups of two objects. |
+| Request every recent assumed end, and count a refusal as a loss | Not built. Each move of a publisher without FETCH would be an error. |
+| **Request the assumptions of the last 2 s. A refusal is a loss only if the group has a gap, or lacks the track's other subgroups.** | Chosen |
+
+`TestMovesOfAnIrregularMoQTTrackLoseNoObjectSilently` has unused group IDs, lags of up to 1.2 s and moves from 0.1 s apart:
+
+| Build | Schedules | Silent loss | Error without a loss | Other reported loss |
+| --- | --- | --- | --- | --- |
+| Before | 400 | 30 | 19 | 2 |
+| After | 600 | 0 | 4 | 2 |
+
+Those six seeds are 140, 210, 235, 368, 489 and 575. Five have a publisher without FETCH, and the sixth concerns only the moq-lite viewer. They were not traced.
+
+**Cost.** A move fetches up to 2 s and one group of media again, if the publisher states no group ends and uses several subgroups, or its log is younger than 2 s.
+
+**Wrong guess:** that the recent records show which groups have a second subgroup. The oldest group has only its end among them, which gave 11 more false errors in 400 schedules.
+
+**What remains.** A subgroup that lags by more than 2.5 s after its group's other objects is not requested. Without FETCH, a lagging subgroup that has only a group's last IDs is
+not noticed unless it is the only one beside subgroup 0, and the track has shown it before.

@@ -18,9 +18,10 @@ type objectSplice struct {
 
 // splicedGroup is what the consumer has had of one group, from all of those logs.
 type splicedGroup struct {
-	ids       RangeSet // See MakeIDRange. It includes the IDs from before the viewer's start.
-	nextIndex uint64
-	hasEnded  bool // No object has followed its end.
+	ids          RangeSet // See MakeIDRange. It includes the IDs from before the viewer's start.
+	nextIndex    uint64
+	hasEnded     bool // No object has followed its end.
+	isEndAssumed bool
 	// unfilledLog has begun within the group or at its end, so it does not supply the IDs that the earlier logs lack. It may be 0.
 	unfilledLog LogID
 	isCompared  bool // An object of the latest log has been compared with the one that the consumer has had.
@@ -74,6 +75,7 @@ func (v *Viewer) findSplicedGroup(current *progress, number uint64) *splicedGrou
 		case passed.End.IsBefore(start) || record.Range.IsLeadingGap() && record.Object == nil:
 		case record.Object == nil:
 			g.nextIndex, g.hasEnded = start.Index, record.Reason != EndFailed && (record.IsAssumed || g.hasEnded)
+			g.isEndAssumed = record.IsAssumed
 		case start != passed.End:
 			id := record.getObjectID()
 			if len(g.ids) == 0 && (start.Index > 0 || record.Object.FollowsUnknownObjects()) {
@@ -133,16 +135,25 @@ func (c *cursor) spliceRecord(event *Event, record *Record) (isNew bool) {
 	if record.Range.IsLeadingGap() {
 		return false
 	}
-	stated := c.header.PreviousHead
-	lacksStated := stated.Group == number && !g.ids.Covers(MakeIDRange(0, stated.Index))
-	if !g.hasEnded && g.unfilledLog == c.header.ID && (lacksObjects || lacksStated || len(g.ids) > 1) {
+	if g.unfilledLog == c.header.ID && c.hasGapAtGroupEnd(number, g, lacksObjects) {
 		c.reportGapAtSplice(number, g)
 	}
 	if event.Range.Start.Index = g.nextIndex; g.hasEnded {
 		event.Range.Start, event.Reason, event.Code = Position{Group: number + 1}, 0, 0
 	}
-	g.hasEnded = g.hasEnded || record.Reason != EndFailed
+	if !g.hasEnded {
+		g.hasEnded, g.isEndAssumed = record.Reason != EndFailed, record.IsAssumed
+	}
 	return !event.Range.IsEmpty()
+}
+
+// hasGapAtGroupEnd reports whether the consumer may lack objects of a group that the cursor's log has not filled. lacksObjects means that it has none of them.
+func (c *cursor) hasGapAtGroupEnd(number uint64, g *splicedGroup, lacksObjects bool) bool {
+	stated := c.header.PreviousHead
+	if g.hasEnded {
+		return g.isEndAssumed && (len(g.ids) > 1 || stated.Group == number && !g.ids.Contains(Position{Index: stated.Index - 1}))
+	}
+	return lacksObjects || len(g.ids) > 1 || stated.Group == number && !g.ids.Covers(MakeIDRange(0, stated.Index))
 }
 
 func (c *cursor) spliceObject(event *Event, record *Record, g *splicedGroup, lacksStart bool) (isNew bool) {
@@ -179,7 +190,7 @@ func (c *cursor) differsFromEarlierLog(group, id uint64, object *Object) bool {
 
 // reportGapAtSplice ends a group in which neither log has the IDs between theirs. Objects may have had those.
 func (c *cursor) reportGapAtSplice(number uint64, g *splicedGroup) {
-	c.hasUnknownStart, g.hasEnded = true, true
+	c.hasUnknownStart, g.hasEnded, g.isEndAssumed = true, true, false
 	c.queueEvent(Event{Kind: EventLoss, Range: Range{Position{number, g.nextIndex}, Position{Group: number + 1}}})
 }
 

@@ -2,10 +2,12 @@ package relay_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -19,6 +21,24 @@ func TestMoQTGroupBelowTheFirstIsDelivered(t *testing.T) {
 		var violation error
 		if subscribed, _ := m.viewer.listDeliveries(); !slices.Contains(subscribed, "2/0 #0 2.0") {
 			violation = errors.New("group 2 is dropped")
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+func TestEvictedMoQTGroupWithSubgroupsIsFetchedAgain(t *testing.T) {
+	runOnMoQTTrack(t, moqt.Message{}, func(t *testing.T, m *moqtTrack) {
+		objects := []moqt.Object{makeMoQTObject(0, 0), makeMoQTObject(0, 1)}
+		objects[1].Subgroup = 1
+		m.publisher.writeSubgroup(moqt.Subgroup{}, 0)
+		m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0)
+		time.Sleep(2 * media.Retention)
+		go m.publisher.serveFetches(objects)
+		m.viewer.openRequest(makeMoQTFetch("live/x", 0, 0))
+		var violation error
+		if _, fetched := m.viewer.listDeliveries(); !slices.Contains(fetched, "0/1 #1 0.1") {
+			violation = fmt.Errorf("the answer %q to the FETCH lacks the objects of group 0", fetched)
 		}
 		testsupport.ExpectFailure(t, violation)
 	})

@@ -25,18 +25,20 @@ type moqtMove struct {
 	watcher *observer
 }
 
+func startMoQTMove(t *testing.T) *moqtMove {
+	relays := versionMixes["v2"].startRelays(t, "first", "edge", "next")
+	linkPath(t, relays...)
+	m := &moqtMove{moqtTrack: moqtTrack{origin: relays[0], edge: relays[1]}, watcher: relays[1].observeAll(), first: relays[0].connectMoQT(t, moqt.Draft18, movingHopID)}
+	m.viewer, m.publisher = relays[1].connectMoQT(t, moqt.Draft18), relays[2].connectMoQT(t, moqt.Draft18, movingHopID)
+	m.downstream = m.viewer.subscribeVideo("x", moqt.Parameters{})
+	m.first.publishNamespace("x")
+	m.first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+	m.downstream.expectMessage(moqt.TypeSubscribeOK)
+	return m
+}
+
 func runOnMoQTMove(t *testing.T, run func(t *testing.T, m *moqtMove)) {
-	virtualnet.RunTest(t, func(t *testing.T) {
-		relays := versionMixes["v2"].startRelays(t, "first", "edge", "next")
-		linkPath(t, relays...)
-		m := &moqtMove{moqtTrack: moqtTrack{edge: relays[1]}, watcher: relays[1].observeAll(), first: relays[0].connectMoQT(t, moqt.Draft18, movingHopID)}
-		m.viewer, m.publisher = relays[1].connectMoQT(t, moqt.Draft18), relays[2].connectMoQT(t, moqt.Draft18, movingHopID)
-		m.downstream = m.viewer.subscribeVideo("x", moqt.Parameters{})
-		m.first.publishNamespace("x")
-		m.first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
-		m.downstream.expectMessage(moqt.TypeSubscribeOK)
-		run(t, m)
-	})
+	virtualnet.RunTest(t, func(t *testing.T) { run(t, startMoQTMove(t)) })
 }
 
 func (m *moqtMove) movePublisher(answer moqt.Message) {
@@ -223,6 +225,31 @@ func TestLargestObjectThatNeitherMoQTLogHasIsReported(t *testing.T) {
 		m.viewer.waitForObjects("0/0 #0 0.0")
 		m.moveWithoutFill(makeAnswerWithLargest(0, 2))
 		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1).Close()) // It lags.
+		m.finishTrack(1)
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError)
+	})
+}
+
+func TestLaggingObjectReopensTheFirstGroupOfAMoQTLogWithoutAFill(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		m.moveWithoutFill(makeAnswerWithLargest(0, 0))
+		m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0)
+		time.Sleep(2 * time.Second) // The origin assumes that group 0 has no further object.
+		m.publisher.writeSubgroup(moqt.Subgroup{ID: 1}, 1)
+		subscribed, _ := m.viewer.listDeliveries()
+		assert.Contains(t, subscribed, "0/1 #1 0.1")
+	})
+}
+
+func TestLaggingObjectOfAMoQTGroupWhoseEndIsAssumedIsReportedWithoutAFill(t *testing.T) {
+	runVirtualCases(t, map[string][]uint64{"largest object": {0, 1}, "lower ID": {0, 2}}, func(t *testing.T, ids []uint64) {
+		m := startMoQTMove(t)
+		require.NoError(t, m.first.writeSubgroup(moqt.Subgroup{}, ids...).Close())
+		time.Sleep(time.Second)
+		m.moveWithoutFill(makeAnswerWithLargest(0, 2))
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 1, IsGroupEnd: true}, 0).Close())
 		m.finishTrack(1)
 		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError)
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
@@ -69,4 +70,33 @@ func TestLaggingMoQTSubgroupOfConsecutiveGroupsSurvivesTwoMoves(t *testing.T) {
 
 func TestLaggingMoQTSubgroupOfSparseGroupsSurvivesTwoMoves(t *testing.T) {
 	require.NoError(t, findLossAfterTwoMoves(t, 1000))
+}
+
+// The previous origin assumes after the move that the groups 1 to 999 are unused.
+func TestAssumptionOfASilentOriginDoesNotDelayAMovedMoQTTrack(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		m.first.writeSubgroup(moqt.Subgroup{}, 0)
+		time.Sleep(time.Second)
+		m.first.writeSubgroup(moqt.Subgroup{Group: 1000}, 0)
+		time.Sleep(200 * time.Millisecond)
+		m.movePublisher(makeAnswerWithLargest(1000, 0))
+		m.sendFill(t, makeMoQTObject(1000, 0))
+		moveTime := time.Now()
+		m.publisher.acceptRequest(moqt.TypeFetch)
+		require.Less(t, time.Since(moveTime), 2*media.UnansweredSuccessorDelay)
+	})
+}
+
+func TestGroupIDsThatAFetchShowsUnusedAreNoLossOfThePreviousLog(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		require.NoError(t, m.first.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0).Close())
+		m.viewer.waitForObjects("0/0 #0 0.0", "0/0 FIN")
+		m.origin.killRelay()
+		m.movePublisher(makeAnswerWithLargest(1000, 0))
+		m.sendFill(t, makeMoQTObject(1000, 0))
+		go m.publisher.serveFetches(nil)
+		time.Sleep(2 * time.Second)
+		m.finishTrack(0)
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+	})
 }

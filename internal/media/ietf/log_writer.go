@@ -114,13 +114,13 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 	if g.ids.Add(media.MakeIDRange(id, id+1)); len(g.ids) > media.MaxRanges {
 		g.ids = g.ids[1:]
 	}
-	if g.isClosed {
-		g.isClosed, u.unfinished = false, append(u.unfinished, g)
-		u.finished = slices.DeleteFunc(u.finished, func(other *group) bool { return other == g })
-	}
 	if g.lacksStart {
 		g.lacksStart, o.flags, u.isFirstGroupPartial = false, o.flags|flagFollowsUnknown, id > 0
 		u.writeLeadingGap(g, id)
+	}
+	if g.isClosed {
+		g.isClosed, u.unfinished = false, append(u.unfinished, g)
+		u.finished = slices.DeleteFunc(u.finished, func(other *group) bool { return other == g })
 	}
 	if finishesSubgroup {
 		g.finishSubgroup(o.Subgroup)

@@ -47,8 +47,9 @@ func (u *upstream) writeRecord(record media.Record) {
 
 // writeLeadingGap gives id, that of the first object of g after a move, the same index. Version 0.4 splices logs by index,
 // and cannot tell its MoQT viewers whether they lack a lower one. After an assumed gap it reports the rest of the group as lost.
+// A closed group gets none: its object would revoke the gap together with the assumed end, and no reader could reach it.
 func (u *upstream) writeLeadingGap(g *group, id uint64) {
-	if u.move.query.ResumeGroup != 0 && id > 0 {
+	if u.move.query.ResumeGroup != 0 && id > 0 && !g.isClosed {
 		start := g.next
 		g.next.Index = min(id, math.MaxInt32)
 		u.writeRecord(media.Record{Kind: media.RecordEmpty, Range: media.Range{Start: start, End: g.next}, Reason: media.EndFailed, IsAssumed: true})

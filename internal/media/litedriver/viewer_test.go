@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -130,5 +131,18 @@ func TestRefusalHasTheCodeThatItsSubscriberUnderstands(t *testing.T) {
 		source, subscriber := n.routeToScriptedSource(publisherConfig), n.subscribeAs(c.remote, v1.Options{})
 		source.takeRequest().CancelWrite(transport.CodeNotFound)
 		subscriber.requireReset(c.expected)
+	})
+}
+
+func TestUnboundedSubscriptionIsToldOfALostGroupBeforeItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, player, subscription := startPlayer(t, v1.Options{})
+		subscription.sendGroups(0)
+		subscription.openGroup(1, string(v1.AppendVarint(nil, media.MaxObjectBytes+1)))
+		subscription.sendGroups(2)
+		player.requireResponses(newOK(0+1, testPublication.ID))
+		require.NoError(t, player.SetReadDeadline(time.Now().Add(media.SettleTimeout)))
+		_, violation := v1.ReadSubscribeResponse(player)
+		testsupport.ExpectFailure(t, violation)
 	})
 }
