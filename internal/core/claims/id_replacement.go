@@ -65,7 +65,7 @@ func (t *Table) replaceDueIDs() {
 }
 
 // isAwaitingOtherOrigin is false once the replacement has arrived, or the twin has ended without one because its publisher has left.
-// It is true beyond deadline while the replacement is only behind a backlog of claims.
+// It is true beyond deadline while the replacement, or the claim of p that causes it, can be behind a backlog of claims.
 func (p *Publication) isAwaitingOtherOrigin(deadline timing.Time) bool {
 	now := p.origin.table.clock.Now
 	isInTime, isBehindBacklog := now < deadline, false
@@ -76,6 +76,8 @@ func (p *Publication) isAwaitingOtherOrigin(deadline timing.Time) bool {
 		case sibling.ID == p.ID && sibling.IsEnded():
 			isInTime = isInTime && now-sibling.GetEndedAt() < maxClaimLag
 			isBehindBacklog = isBehindBacklog || sibling.mayHaveUnclaimedReplacement()
+		case sibling.ID == p.ID && sibling != p:
+			isBehindBacklog = isBehindBacklog || now < deadline+timing.Retention && sibling.IsFresh(sibling.GetHeardAt())
 		}
 	}
 	return isInTime || isBehindBacklog
