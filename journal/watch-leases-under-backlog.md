@@ -42,6 +42,6 @@ An entry has 16 bytes more. The relay's side was not timed.
 
 ## What remains
 
-- A lease may not overtake an end that it would cover. While thousands of ends wait on a slow link, only the origins without a recent end are renewed. A pause of 250 ms after 4.9 s ends all names of the others, because a timely end comes first.
+- A lease may not overtake an end that it would cover. While thousands of ends wait on a slow link, the origins without a recent end are renewed, and [up to 1,024 names](bugs/backlog-of-ends-stops-renewals.md) of the others. A pause of 250 ms after 4.9 s ends the rest, because a timely end comes first.
 - A browser whose frames exceed its uplink queues its end behind them while it answers pings. Taking only the answers to requests as evidence would keep the 5 s, but end such a broadcast while it is live.
   Requiring an answer only after each gap in the input already gave 100 instead of 6 of 180 congested sessions a false end. The relay would first have to shorten the browser's queue, by flow control or by stopping old groups. That was not tried.

@@ -30,6 +30,8 @@ type leaseReporter struct {
 	unfinishedReports []originReport
 	moves             *movedBroadcasts // Usually nil.
 	endsSentAt        timing.Time      // When the stream last had no queued end.
+	// remainingReportedAt is when appendRemainingLeasesLocked last had leases due, or 0 once the queued ends have been sent.
+	remainingReportedAt timing.Time
 	// startLeases must precede the output that is being written, which has a start if hasStart.
 	startLeases []v1.Lease
 	startedIDs  []v1.OriginAndID // They replace its starts if omitsNames.
@@ -139,8 +141,12 @@ func (l *leaseReporter) addReportsLocked(output []byte, sources []*announce.Watc
 	}
 	if l.isReportDue || len(l.unfinishedReports) > 0 {
 		if report.Leases = r.reports.spareLeases[:0]; hasQueuedEnds {
-			report.Leases = l.appendUnaffectedLeasesLocked(report.Leases, sources, now)
+			report.Leases = l.appendRemainingLeasesLocked(l.appendUnaffectedLeasesLocked(report.Leases, sources, now), sources, now)
 		} else {
+			if l.remainingReportedAt != 0 { // The client applies an origin's lease to such publications only from the second report on.
+				report.Leases = l.appendDueLeasesLocked(report.Leases, sources, now)
+				l.remainingReportedAt, l.isReportDue = 0, true
+			}
 			report.Leases = l.appendDueLeasesLocked(report.Leases, sources, now)
 		}
 		output, r.reports.spareLeases = v1.AppendLeaseReport(output, report), report.Leases

@@ -15,6 +15,9 @@ const (
 	maxExactLeaseCount = 256
 	// maxLeasesPerOutput take 0.15 s at 1 Mbit/s, which is how long they delay the next ends and starts.
 	maxLeasesPerOutput = 1024
+	// After ends have been queued for maxUnreportedDuration, the names that remain of their origins get a lease every remainingReportInterval.
+	maxUnreportedDuration   = timing.Lease / 2
+	remainingReportInterval = 2 * reportInterval
 )
 
 // originReport is the lease of an origin, which follows those of the publications that it does not cover.
@@ -66,6 +69,24 @@ func (l *leaseReporter) appendUnaffectedLeasesLocked(leases []v1.Lease, sources 
 		evidence, hasMove := l.relay.node.Table.GetOriginLease(originID), l.moves.getHeardAt(originID) != timing.Infinity
 		if evidence != nil && evidence.RemovedAt < l.endsSentAt && !hasMove && l.findUnfinishedReport(originID) == nil {
 			leases = l.appendOriginLeasesLocked(leases, originID, sources, now)
+		}
+	}
+	return leases
+}
+
+// appendRemainingLeasesLocked renews the publications of the other origins one by one, before the last leases of those origins expire at the client.
+func (l *leaseReporter) appendRemainingLeasesLocked(leases []v1.Lease, sources []*announce.Watcher, now timing.Time) []v1.Lease {
+	if now-l.endsSentAt < maxUnreportedDuration || now-l.remainingReportedAt < remainingReportInterval {
+		return leases
+	}
+	l.remainingReportedAt = now
+	table, maxCount := l.relay.node.Table, len(leases)+maxLeasesPerOutput
+	for originID := range l.heardAt {
+		if evidence := table.GetOriginLease(originID); evidence != nil && evidence.RemovedAt >= l.endsSentAt && len(leases) < maxCount {
+			for _, index := range listStartedIndexes(sources, evidence.CollectLagging(timing.Infinity), maxCount-len(leases)) {
+				p := table.GetPublication(index)
+				leases = append(leases, newLease(getOriginAlias(p), p.ID, now-p.GetHeardAt()))
+			}
 		}
 	}
 	return leases

@@ -211,8 +211,8 @@ func TestOutageOfALargePublisherDelaysNoOtherEventInWatch(t *testing.T) {
 	}
 }
 
-// countEndsBehindBacklog returns the ends of a live name while the ends of 7,500 others take 10 s on a path with short cuts.
-func countEndsBehindBacklog(t *testing.T, sharesOrigin bool) int {
+// countEndsBehindBacklog returns the ends of remainingCount live names while the ends of 7,500 others take 10 s on a path with short cuts.
+func countEndsBehindBacklog(t *testing.T, sharesOrigin bool, remainingCount int) int {
 	edge := startRelay(t, "edge")
 	origin := edge
 	if !sharesOrigin {
@@ -220,30 +220,59 @@ func countEndsBehindBacklog(t *testing.T, sharesOrigin bool) int {
 	}
 	names, large := generateNames(longPrefix, 7500), dialClient(t, origin.clientAddress)
 	require.NoError(t, large.Publish(nil, names...))
-	require.NoError(t, dialClient(t, edge.clientAddress).Publish(nil, "stays"))
+	require.NoError(t, dialClient(t, edge.clientAddress).Publish(nil, generateNames("stays", remainingCount)...))
 	path := startPath(t, edge.clientAddress, backlogDownlink)
 	recorder := recordWatch(t, dialClient(t, path.address), "")
-	recorder.waitForCounts(t, eventCounts{startCount: len(names) + 1}, time.Minute)
+	recorder.waitForCounts(t, eventCounts{startCount: len(names) + remainingCount}, time.Minute)
 
 	large.Unpublish(names...)
 	time.Sleep(maxEndDelay)
 	interruptRepeatedly(path, backlogDownlink, 20*time.Second)
 	counts := recorder.getCounts()
-	require.Equal(t, 1, counts.startCount-counts.endCount)
+	require.Equal(t, remainingCount, counts.startCount-counts.endCount)
 	return counts.endCount - len(names)
 }
 
 func TestBacklogOfEndsRestartsNoNameOfAnotherOrigin(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countEndsBehindBacklog(t, false)) })
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countEndsBehindBacklog(t, false, 1)) })
 }
 
 func TestBacklogOfEndsRestartsNoNameOfTheirOrigin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countEndsBehindBacklog(t, true, 1000)) })
+}
+
+func TestBacklogOfEndsRestartsNoNameOfTheirLargeOrigin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		var violation error
-		if endCount := countEndsBehindBacklog(t, true); endCount > 0 {
+		if endCount := countEndsBehindBacklog(t, true, 2000); endCount > 0 {
 			violation = fmt.Errorf("live names have ended %d times", endCount)
 		}
 		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+// Each report has room for the remaining names of one origin, so most have an old lease of their own when the backlog ends.
+// With this endedCount the last output is short, so the input then pauses and the client applies its leases.
+func TestBacklogOfEndsLeavesNoObsoleteLease(t *testing.T) {
+	const originCount, remainingCount, endedCount = 6, 1024, 1570
+	runInVirtualTime(t, func(t *testing.T) {
+		edge := startRelay(t, "edge")
+		var endNames []func()
+		for index := range originCount {
+			publisher := dialClient(t, startRelay(t, fmt.Sprint("origin", index), "--peer", edge.peerAddress).clientAddress)
+			names := generateNames(fmt.Sprint(index, longPrefix), endedCount)
+			require.NoError(t, publisher.Publish(nil, append(generateNames(fmt.Sprint("stays", index), remainingCount), names...)...))
+			endNames = append(endNames, func() { publisher.Unpublish(names...) })
+		}
+		recorder := recordWatch(t, dialClient(t, startPath(t, edge.clientAddress, backlogDownlink).address), "")
+		expected := eventCounts{startCount: originCount * (remainingCount + endedCount)}
+		recorder.waitForCounts(t, expected, time.Minute)
+		for _, unpublish := range endNames {
+			unpublish()
+		}
+		time.Sleep(30 * time.Second)
+		expected.endCount = originCount * endedCount
+		require.Equal(t, expected, recorder.getCounts())
 	})
 }
 
