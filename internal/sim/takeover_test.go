@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The new publication's route moves between the two paths more often than a takeover could complete on either.
@@ -36,14 +32,5 @@ func TestTakeoverStartsNoEndedPublicationOfAnOriginThatHasJustStopped(t *testing
 	generate := func(seed uint64) Schedule {
 		return buildAbortedTakeover(seed, 2500*time.Millisecond, 2800*time.Millisecond)
 	}
-	const seedCount = 2500
-	summary := runBatch(generate, seedCount, seedCount)
-	seeds := slices.Concat(summary.conditionalSeeds[delayedEndCondition], summary.failingSeeds[KindPublication])
-	delete(summary.failingSeeds, KindPublication)
-	require.Empty(t, summary.failingSeeds)
-	var violation error
-	if len(seeds) > 0 {
-		violation = fmt.Errorf("the seeds %v start a publication after its client has ended it", seeds)
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, findDelayedEnd(generate, 2500))
 }

@@ -33,12 +33,16 @@ func (a *Announcer) getRecoveryDeadline(heardAt timing.Time) timing.Time {
 }
 
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.
-// One that takes over needs no confirmation by then: if the older one started instead, it would take over again, for as long as its confirmations are that slow.
+// One that takes over needs no confirmation by then if its origin has marked it as unconfirmed: if the older one started instead, it would take over
+// again, for as long as its confirmations are that slow. A silent one without that mark has a prompt client, which has probably ended it.
 // It needs no route either once it has passed its gate, since that evidence has come over a path whose claim is only late.
 // That relies on the origin to report an end that waits in the client, so one whose stamps have stopped gets no such credit.
 func (a *Announcer) isOnlyLate(p *claims.Publication) bool {
 	heardAt := p.GetHeardAt()
-	isConfirmed := !p.IsSilent() && !p.IsUnconfirmed() || a.takeovers.Contains(p.Index)
+	isConfirmed := !p.IsSilent()
+	if p.IsUnconfirmed() {
+		isConfirmed = a.takeovers.Contains(p.Index)
+	}
 	hasPath := p.IsRouted() || a.takeovers.Contains(p.Index) && hasPassedGate(p, heardAt, a.adjustGate(p.GetEvidenceGate()))
 	return hasPath && isConfirmed && !p.IsOriginStalled() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p.GetOwnGate())
 }

@@ -19,6 +19,7 @@ type contention struct {
 	changedUntil timing.Time
 	// repeatsFrom follows an answer that took longer than any assumed round trip. Such answers would be too old for a lease.
 	repeatsFrom timing.Time
+	hasAnswered bool // It has confirmed a publication.
 }
 
 // HandleContention follows each change of the name of a publication. It records until when another publication of the name can cause a gate.
@@ -36,6 +37,9 @@ func (s *Session) canRepeatRequest() bool {
 	isTimely := s.pinged.heardAt != timing.Never && s.registry.clock.Now >= s.repeatsFrom
 	return isTimely && (s.config.HasEcho || len(s.publications) <= maxRelistedCount) && len(s.open) < MaxOpenRequests/2 && !slices.ContainsFunc(s.open, isUnsent)
 }
+
+// isPrompt reports whether the session has shown that it confirms a live publication in time.
+func (s *Session) isPrompt() bool { return s.hasAnswered && s.canRepeatRequest() }
 
 // repeatRequest runs at each tick, before the stamp, and before a late session recovers. No stamp exceeds the time of the last tick, so this request covers all until the next.
 func (s *Session) repeatRequest() {
@@ -75,7 +79,7 @@ func (p *Publication) applyConfirmation(request *Request) {
 	s := p.session
 	now := s.registry.clock.Now
 	isLate := now-request.sentAt > timing.SlowPublisherAge
-	if isLate {
+	if s.hasAnswered = true; isLate {
 		s.repeatsFrom = now + timing.Retention
 	}
 	isFinal := isLate || p.status == statusRenewed || p.applied.isUnconfirmed // Only a final answer removes the mark of an unconfirmed publication.
