@@ -72,6 +72,13 @@ A hold that ends once the backlog waits for a link was not built: a relay cannot
 
 With three other seeds, alternately, the cold table took 8.0, 7.4 and 8.0 s before the rule for IDs, and 7.8, 7.7 and 6.9 s with it. Those had 184, 317 and 256 thousand takeovers against 314, 266 and 278, and no false end.
 
+With 600 relays on 32 cores and the seed 9301, both builds reached the limit of 8 s on a slower host, in one run each:
+
+| Build | Cold table, s | False ends | Storm's starts: p99 and maximum in s | Late starts |
+| --- | --- | --- | --- | --- |
+| 22a92d4b | 8.3 | 51 | 2.48; 3.36 | 24 |
+| With the rule for IDs | 8.3 | 15 | 2.50; 3.45 | 5,360 |
+
 With that rule, the tester's case starts those names after 0.10 to 0.16 s. `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin` fails without it.
 
 **Still open:** a start waits for the slow link if the origin behind it has listed a higher ID before that start's claim arrives, within 3 s of the hold's beginning. That takes a further start there, and a long path or a slow clock at the other origin.

@@ -60,3 +60,10 @@ Two of those five had a client that moved within 50 ms of its start, before its 
 Only unranked IDs are reported. A correction passes the same publications in the other direction, so reports of all IDs would never end.
 
 An origin used to mark IDs as unranked only in its first 4.55 s. It now does so whenever it knows no earlier publication of the run, unless the name has one whose run was lost at 0.3.
+
+## Attempts at two remainders
+
+| Remainder | Attempt | Result |
+| --- | --- | --- |
+| A middle standby can take an ID of an earlier process. | It takes the highest ID as an unranked one, and the winner is restored above it. | Its test passes, but 4 of 300 `ranks` schedules lose their order, against none. A relay of 0.3 knows no ranks, so by reading it would see a takeover in each such move, and only it and 0.4 suffer from a reused ID. Not kept. |
+| A restarted relay announces a standby that returns before the winner. | In its first 2.75 s, a restarted relay holds the starts of its own unranked publications. | 1,000 `moves` schedules had 9,699 restarts instead of 9,767, and its test still failed; the reason was not traced. It would delay every returning publisher, and a winner has 4.55 s to return while a start has 3 s. Not kept. |
