@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -32,10 +33,11 @@ func (c *Client) watchSilence(session *moqclient.Session, connection clientquic.
 	var reported *silence
 	var timer silenceTimer
 	for delay := publisherSilenceCheckPeriod; wait.Sleep(session.Context(), delay); {
-		if delay = silenceCheckPeriod; reported != nil || c.publisher.CountBroadcasts() > 0 {
+		isPublisher := c.publisher.CountBroadcasts() > 0
+		if delay = silenceCheckPeriod; reported != nil || isPublisher {
 			delay = publisherSilenceCheckPeriod
 		}
-		switch remaining := timer.update(connection.GetActivity()); {
+		switch remaining := timer.update(connection.GetActivity(), isPublisher && session.HasRecords()); {
 		case remaining > 0 && reported != nil:
 			reported.cancel()
 			reported = nil
@@ -51,21 +53,27 @@ func (c *Client) watchSilence(session *moqclient.Session, connection clientquic.
 	}
 }
 
-// silenceTimer counts from the first packet without an answer, as the idle timeout of QUIC does.
+// silenceTimer counts from the first packet without an answer, as the idle timeout of QUIC does. An idle client sends that
+// up to 1 s late, which a publisher's lease cannot spare. Its timer counts from the relay's first missing ping, if that is earlier.
 type silenceTimer struct {
 	previous     clientquic.Activity
 	previousTime time.Time
+	inputTime    time.Time // Of the last update that found a new packet.
+	pingDueTime  time.Time // A relay that is short of CPU time pings less often than once per tick.
 	wasQuiet     bool      // Nothing had arrived at the previous update either, so a packet is no mere acknowledgement.
 	startTime    time.Time // Zero while no packet awaits an answer.
 }
 
 // update returns the time until the timeout.
-func (t *silenceTimer) update(current clientquic.Activity) (remaining time.Duration) {
+func (t *silenceTimer) update(current clientquic.Activity, expectsPings bool) (remaining time.Duration) {
 	isQuiet := current.ReceivedCount == t.previous.ReceivedCount
 	if !isQuiet {
-		t.startTime = time.Time{}
+		now := time.Now()
+		t.startTime, t.inputTime, t.pingDueTime = time.Time{}, now, now.Add(max(timing.Tick, min(now.Sub(t.inputTime), idleTimeout)))
 	} else if t.wasQuiet && t.startTime.IsZero() && current.SentCount != t.previous.SentCount {
-		t.startTime = t.previousTime
+		if t.startTime = t.previousTime; expectsPings && t.pingDueTime.Before(t.startTime) {
+			t.startTime = t.pingDueTime
+		}
 	}
 	t.previous, t.previousTime, t.wasQuiet = current, time.Now(), isQuiet
 	if remaining = max(idleTimeout, 3*current.ProbeTimeout); !t.startTime.IsZero() {

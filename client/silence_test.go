@@ -11,6 +11,7 @@ import (
 	"github.com/quic-go/quic-go/testutils/simnet"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -86,4 +87,32 @@ func TestHeldStartDoesNotOutliveASilentRelay(t *testing.T) {
 		advanceTime(time.Minute)
 		require.Empty(t, events.takeItems())
 	})
+}
+
+// The client's own first probe follows the relay's last packet by 1 s.
+func TestSilenceOfAPublishersRelayCountsFromItsFirstMissingPing(t *testing.T) {
+	const probeDelay = 2 * keepAlivePeriod
+	for name, testCase := range map[string]struct {
+		expectsPings              bool
+		pingPeriod, expectedStart time.Duration
+	}{
+		"a ping per tick":          {true, timing.Tick, timing.Tick},
+		"a relay that skips ticks": {true, 3 * timing.Tick, 3 * timing.Tick},
+		"a probe before the ping":  {true, 6 * timing.Tick, probeDelay},
+		"no pings are expected":    {false, timing.Tick, probeDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var timer silenceTimer
+			var activity clientquic.Activity
+			for range 3 {
+				time.Sleep(testCase.pingPeriod)
+				activity.ReceivedCount++
+				timer.update(activity, testCase.expectsPings)
+			}
+			time.Sleep(probeDelay)
+			require.Equal(t, idleTimeout, timer.update(activity, testCase.expectsPings), name)
+			activity.SentCount++
+			require.Equal(t, testCase.expectedStart+idleTimeout-probeDelay, timer.update(activity, testCase.expectsPings), name)
+		})
+	}
 }

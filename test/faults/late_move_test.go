@@ -48,3 +48,22 @@ func TestMovesWhoseClaimsOutlastTheLeaseEndNothing(t *testing.T) {
 		})
 	}
 }
+
+// The names need 1.5 s on the uplink to the next relay. The publisher has sent nothing but acknowledgements before the crash.
+func TestIdlePublisherLeavesACrashedRelayInTimeForALongTable(t *testing.T) {
+	for phase := time.Duration(0); phase < 500*time.Millisecond; phase += 100 * time.Millisecond {
+		runVirtualSubtest(t, phase.String(), func(t *testing.T) {
+			next, names := startRelay(t, "next"), generateNames(strings.Repeat("x", 500), 185)
+			origin := startRelay(t, "origin", "--peer", next.peerAddress)
+			publisher := dialClient(t, origin.clientAddress, startPath(t, next.clientAddress, netem.Properties{Delay: time.Millisecond, MbitPerSecond: 0.5}).address)
+			require.NoError(t, publisher.Publish(nil, names...))
+			recorder := recordAnnouncements(t, dialSession(t, next.clientAddress, nil))
+			recorder.waitForCounts(t, eventCounts{startCount: len(names)}, setupTimeout)
+
+			time.Sleep(2*time.Second + phase)
+			origin.stopProcess(t, syscall.SIGKILL)
+			time.Sleep(2 * maxEndDelay)
+			require.Equal(t, eventCounts{startCount: len(names)}, recorder.getCounts())
+		})
+	}
+}
