@@ -86,10 +86,8 @@ func (c *Client) hasEntries(session *moqclient.Session) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for v := range c.views {
-		for _, current := range v.entries {
-			if current.source.session == session {
-				return true
-			}
+		if v.entryCounts[session] > 0 {
+			return true
 		}
 	}
 	return false

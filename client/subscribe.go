@@ -194,7 +194,7 @@ func (v *view) moveFollowers() {
 		followed.setViewLocked(next)
 		v.releaseReferenceLocked()
 		if current, isShown := v.entries[name]; isShown {
-			next.entries[name] = current
+			next.setEntryLocked(name, current)
 			next.scheduleCopyExpiry(name, current)
 		}
 	}

@@ -61,7 +61,8 @@ type view struct {
 	cancel    context.CancelCauseFunc
 
 	entries        map[string]entry
-	lostEnds       tombstoneMap[lostEnd] // By name: the ID of each key is 0.
+	entryCounts    map[*moqclient.Session]int // By the session of entry.source.
+	lostEnds       tombstoneMap[lostEnd]      // By name: the ID of each key is 0.
 	referenceCount int
 	hasSlowHandler bool // A call of handleEvents has exceeded slowHandlerDuration.
 	// progressTime is when a session last began or took over an entry, plus the time that handleEvents has delayed the input since.
@@ -127,7 +128,7 @@ func (e entry) isSameBroadcast(other entry) bool {
 
 func (c *Client) startViewLocked(prefix string, handleEvents func([]Event)) *view {
 	v := &view{client: c, prefix: prefix, isWatched: handleEvents != nil, entries: map[string]entry{}, referenceCount: 1, handleEvents: handleEvents}
-	v.deliveryMutex = make(channelMutex, 1)
+	v.deliveryMutex, v.entryCounts = make(channelMutex, 1), map[*moqclient.Session]int{}
 	v.ctx, v.cancel = context.WithCancelCause(c.ctx)
 	c.views[v] = struct{}{}
 	go v.followAnnouncements()
@@ -267,8 +268,23 @@ func (v *view) showEntryLocked(name string, next entry) {
 		start = &Event{Name: name, IsActive: true, PublicationID: next.publicationID}
 		v.events = append(v.events, *start)
 	}
-	v.entries[name] = next
+	v.setEntryLocked(name, next)
 	v.client.notifyFollowersLocked(v, name, start)
+}
+
+func (v *view) setEntryLocked(name string, next entry) {
+	if current, isShown := v.entries[name]; isShown {
+		v.uncountEntryLocked(current)
+	}
+	v.entries[name] = next
+	v.entryCounts[next.source.session]++
+}
+
+func (v *view) uncountEntryLocked(removed entry) {
+	session := removed.source.session
+	if v.entryCounts[session]--; v.entryCounts[session] == 0 {
+		delete(v.entryCounts, session)
+	}
 }
 
 // removeEntryLocked ends name. reporter is the session whose relay ended it, or nil if the client did.
@@ -282,6 +298,7 @@ func (v *view) removeEntryLocked(name string, reporter *moqclient.Session) {
 			delete(lease.exceptions, current.leaseKey.ID) // It does not apply to a later start.
 		}
 		delete(v.entries, name)
+		v.uncountEntryLocked(current)
 		end := Event{Name: name, PublicationID: current.shownID}
 		v.events = append(v.events, end)
 		v.client.notifyFollowersLocked(v, name, &end)
