@@ -36,8 +36,7 @@ type leaseReporter struct {
 	startLeases []v1.Lease
 	startedIDs  []v1.OriginAndID // They replace its starts if omitsNames.
 	hasStart    bool
-	// clockOffset is at most the client's time minus the relay's.
-	clockOffset   time.Duration
+	clientClock   clientClock
 	clockReadings quicloop.TokenBucket
 	isReportDue   bool
 	// earlyTimer sends a report between two of the session's reportSchedule. It is nil until one is needed.
@@ -56,7 +55,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream, omitsNames bo
 	clearReadDeadline(stream)
 	reporter := &leaseReporter{
 		relay: c.relay, statesRuns: c.session.GetProtocol() == transport.ProtocolClient,
-		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(), omitsNames: omitsNames,
+		heardAt: map[uint64]timing.Time{}, clientClock: newClientClock(c.relay.clock.ReadElapsed()), omitsNames: omitsNames,
 	}
 	c.serveLiteAnnouncements(stream, watchRequest{AnnounceRequest: request, leases: reporter})
 	return nil
@@ -77,7 +76,7 @@ func (w *announceWriter) handleClockReadingsLocked(data []byte) (consumedBytes i
 			})
 			return consumedBytes
 		}
-		w.leases.clockOffset = time.Duration(clientMilliseconds)*time.Millisecond - now
+		w.leases.clientClock.addReading(time.Duration(clientMilliseconds)*time.Millisecond, now)
 		w.client.addLeasedStreamLocked(w) // A client that sends no reading needs only the runs.
 		consumedBytes += byteCount
 	}
@@ -129,7 +128,7 @@ func (l *leaseReporter) addStartLeasesLocked(p, shown *claims.Publication, sourc
 // isComplete is set if they have no further output.
 func (l *leaseReporter) addReportsLocked(output []byte, sources []*announce.Watcher, isComplete bool) []byte {
 	r, now := l.relay, l.relay.node.Table.GetTime()
-	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: l.startLeases}
+	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, l.clientClock.getTime(now).Milliseconds())), Leases: l.startLeases}
 	if l.omitsNames {
 		output, l.startedIDs = v1.AppendIDLists(removeStarts(output), l.startedIDs), nil
 	}
