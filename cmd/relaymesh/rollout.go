@@ -99,7 +99,7 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	crawler, err := fleet.NewCrawler(state.ExtendSeeds(seeds), c.AdminTemplate, c.Timeout)
+	crawler, err := fleet.NewCrawler(state.ExtendSeeds(seeds, c.Rollback), c.AdminTemplate, c.Timeout)
 	if err != nil {
 		return err
 	}

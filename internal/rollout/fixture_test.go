@@ -17,6 +17,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 // The times of a modelled deployment, from the start of its command.
@@ -38,6 +39,7 @@ type modelRelay struct {
 	spareName     string
 	noTransit     bool
 	sessionCount  int
+	sources       []source.Status
 	// deployTime is the start of a deployment in progress, or zero.
 	deployTime time.Time
 	nextBuild  Build
@@ -124,6 +126,7 @@ func (m *modelFleet) QueryRelays(_ context.Context, names []string) (relays []fl
 		answer.Status = &admin.Status{
 			Name: name, Version: relay.build.Version, Protocol: relay.build.Protocol, Uptime: time.Since(relay.startTime), State: admin.StateReady,
 			NoTransit: relay.noTransit, DiscoversPeers: relay.spareName != "", Counts: admin.Counts{AnnouncedBroadcasts: tableSize, ClientSessions: relay.sessionCount},
+			Sources: relay.sources,
 		}
 		switch {
 		case relay.isCordoned:

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/source"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestRollbackRevertsAnUpgradeThatLaterRunsHaveContinued(t *testing.T) {
@@ -147,7 +150,8 @@ func TestRollbackRestoresASuccessorThatHasCrashed(t *testing.T) {
 		}
 		require.Error(t, m.newRollout("new").ReplaceRelays(t.Context()))
 		rollback := m.newRollout("old")
-		require.Equal(t, []string{"e00.00", "g00", "g01"}, rollback.State.ExtendSeeds([]string{"e00.00"}))
+		require.Equal(t, []string{"e00.00", "g00", "g01"}, rollback.State.ExtendSeeds([]string{"e00.00"}, false))
+		require.Equal(t, []string{"unrelated", "e00.00"}, rollback.State.ExtendSeeds([]string{"unrelated"}, true))
 		require.NoError(t, rollback.ReplaceRelays(t.Context()))
 		require.Empty(t, m.listNames("new"))
 	})
@@ -166,5 +170,22 @@ func TestUpgradeAfterAnIncompleteOneIsRolledBackByItself(t *testing.T) {
 			require.NoError(t, rollback.ReplaceRelays(t.Context()))
 			require.Equal(t, [][]string{{address}}, m.batches)
 		}
+	})
+}
+
+func TestRelayWhoseSourceFailsIsNotRestarted(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e00.03"].sources = []source.Status{{Digest: "loaded", Error: "HTTP 503"}}
+		require.ErrorIs(t, m.newRollout("new").ReplaceRelays(t.Context()), ErrIncomplete)
+		require.Equal(t, []string{"e00.03"}, m.listNames("old"))
+		require.Contains(t, m.output.String(), "its source fails")
+	})
+}
+
+func TestRollbackRestoresAFleetThatIsDown(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()))
+		m.setDefects("does not start")
+		testsupport.ExpectFailure(t, m.newRollout("old").ReplaceRelays(t.Context()))
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 // tier is a relay's role in the mesh. An upgrade takes the tiers in ascending order, and a rollback in
@@ -86,6 +87,11 @@ func isCordoned(relay fleet.Relay) bool {
 	return relay.Status != nil && relay.Status.GetState() == admin.StateCordoned
 }
 
+// hasFailedSource reports whether relay is ready only by the earlier content of a source or a key set.
+func hasFailedSource(relay fleet.Relay) bool {
+	return isReady(relay) && slices.ContainsFunc(relay.Status.Sources, func(status source.Status) bool { return status.Error != "" })
+}
+
 // classifyRelays takes the peers of a silent relay to be those that list it.
 func classifyRelays(relays map[string]fleet.Relay) map[string]tier {
 	var peerCounts []int
@@ -152,6 +158,9 @@ func (p *planner) keepsConnectivity(names []string) bool {
 
 // findObstacle returns why the relay cannot restart even alone, or "".
 func (p *planner) findObstacle(name string) string {
+	if hasFailedSource(p.relays[name]) {
+		return "its source fails, so it would refuse clients after a restart"
+	}
 	if !p.keepsConnectivity([]string{name}) {
 		return "its restart would disconnect relays or exceed 16 hops"
 	}
@@ -197,7 +206,7 @@ func (p *planner) selectBatch(pendingNames []string, limits Limits, isRollback b
 		if slices.ContainsFunc(groups, isFull) || slices.ContainsFunc(externalNames, func(name string) bool { return hasRestartingBorder[name] }) {
 			continue
 		}
-		if len(batch) == 0 && p.findObstacle(name) != "" || len(batch) > 0 && !p.keepsConnectivity(append(batch, name)) {
+		if len(batch) == 0 && p.findObstacle(name) != "" || len(batch) > 0 && (hasFailedSource(p.relays[name]) || !p.keepsConnectivity(append(batch, name))) {
 			continue
 		}
 		batch, moveCount = append(batch, name), nextMoveCount

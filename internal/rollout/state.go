@@ -65,13 +65,21 @@ type State struct {
 }
 
 // ExtendSeeds adds the recorded neighbors of each deployed relay in seeds, because its deployment may have left it down.
-func (s *State) ExtendSeeds(seeds []string) []string {
+// For a rollback it adds all deployed relays, since no running relay may know those of a region that is down.
+func (s *State) ExtendSeeds(seeds []string, isRollback bool) []string {
 	extended := slices.Clone(seeds)
-	for _, relay := range s.Records {
-		for _, address := range relay.NeighborAddresses {
-			if slices.Contains(seeds, relay.Process.Address) && !slices.Contains(extended, address) {
+	addSeeds := func(addresses ...string) {
+		for _, address := range addresses {
+			if !slices.Contains(extended, address) {
 				extended = append(extended, address)
 			}
+		}
+	}
+	for _, relay := range s.Records {
+		if slices.Contains(seeds, relay.Process.Address) {
+			addSeeds(relay.NeighborAddresses...)
+		} else if isRollback {
+			addSeeds(relay.Process.Address)
 		}
 	}
 	return extended
