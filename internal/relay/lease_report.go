@@ -33,9 +33,9 @@ type leaseReporter struct {
 	// remainingReportedAt is when appendRemainingLeasesLocked last had leases due, or 0 once the queued ends have been sent.
 	remainingReportedAt timing.Time
 	// startLeases must precede the output that is being written, which has a start if hasStart.
-	startLeases []v1.Lease
-	startedIDs  []v1.OriginAndID // They replace its starts if omitsNames.
-	hasStart    bool
+	startLeases   []v1.Lease
+	startedIDs    []v1.OriginAndID // They replace its starts if omitsNames.
+	hasStart      bool
 	clientClock   clientClock
 	clockReadings quicloop.TokenBucket
 	isReportDue   bool
