@@ -64,8 +64,8 @@ func (g *gate) admitsClaim(c *claim) bool {
 		return false
 	case c.stream == g.reporter && !c.receivedAt.Before(g.setAt):
 		return true
-	case g.cause == events.CauseDeparture && (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun):
-		return false // A publisher that ends a name while it moves ends both publications.
+	case g.cause == events.CauseDeparture && (c.cause == events.CauseTakeover || (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun)):
+		return false // That relay has not had the departure, so the successor may have left too.
 	}
 	isRestart := c.cause == events.CauseRecovery || c.cause == events.CauseFailover || g.cause == events.CauseTimeout
 	return c.id > g.maxID || isRestart && !c.receivedAt.Before(g.setAt)
