@@ -54,9 +54,10 @@ func (c *cursor) inheritDueTime(r *replica) {
 	}
 }
 
-// isAnswerLate is false for the viewers of adapters, whose subscribers are told their start, and for logs whose writer cannot be asked.
+// isAnswerLate is false for the viewers of adapters, whose subscribers are told their start, and for unverified logs.
+// In place of the writer of a partial log, the node that has joined it answers from its arrival times.
 func (c *cursor) isAnswerLate(r *replica) bool {
-	return c.viewer.config.OutlastsAnnouncement && !r.header.IsUnverified && !r.header.IsPartial && r.node.now-c.dueTime >= maxJoinDelay
+	return c.viewer.config.OutlastsAnnouncement && !r.header.IsUnverified && r.node.now-c.dueTime >= maxJoinDelay
 }
 
 // needsLateStart reports whether a group before the newest of r may be due.
@@ -120,7 +121,7 @@ func (c *cursor) applyLateStart(r *replica, p *progress) {
 // findPreviousLog inserts a cursor for the log before r if the viewer has not read that, although it may have ended during the wait.
 func (c *cursor) findPreviousLog(r *replica) {
 	v, previous := c.viewer, r.header.Previous
-	if previous == 0 || previous == c.question.Log || !c.isAnswerLate(r) || r.startTime <= c.dueTime || v.findProgress(previous) != nil {
+	if previous == 0 || previous == c.question.Log || !c.isAnswerLate(r) || r.header.IsPartial || r.startTime <= c.dueTime || v.findProgress(previous) != nil {
 		return
 	}
 	earlier := v.insertCursor(slices.Index(v.cursors, c), c.firstAnnouncementNumber, c.shownID, Query{Publication: c.publication})

@@ -51,6 +51,43 @@ func TestLateAnswerStartsAtTheGroupThatWasNewestAtTheCall(t *testing.T) {
 	}
 }
 
+// The edge has joined the log as through an adapter, for an earlier viewer.
+func TestLateAnswerForAPartialLogStartsAtTheGroupThatWasNewestAtTheCall(t *testing.T) {
+	p := &testPath{testMesh: &testMesh{TB: t}}
+	p.origin, p.edge = p.addRelay(), p.addRelay()
+	p.peerLink, p.publisher = p.edge.routeThrough(p.origin), p.addPublisher(p.origin, 1)
+	p.peerLink.remote.editMessage = func(message Message) Message {
+		if answer, isAnswer := removeNewAnswerFields(message).(Answer); isAnswer {
+			answer.Log.IsPartial = true
+			return answer
+		}
+		return message
+	}
+	p.addEdgeViewer(ViewerConfig{})
+	p.publisher.writeGroups(5, 1)
+	p.advanceTime(testStep)
+	v := p.addBlockedViewer()
+	p.advanceTime(testStep)
+	p.publisher.writeGroups(40, 1)
+	v.link.isBlocked = false
+	p.advanceTime(RetryInterval)
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(2*41, ResultComplete), v.getReception())
+}
+
+func TestLogAnswersForAPublicationThatItsPublisherHasLeftWithoutLearningOfIt(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	unknown := Publication{ID: 99, Origin: 99}
+	p.edge.routes[unknown.ID] = Route{}
+	v := p.addViewer(p.edge, unknown, goViewerConfig)
+	v.SetAnnouncedAs(p.publisher.publication, unknown.ID)
+	p.advanceTime(testStep)
+	p.publisher.writeGroups(2, 1)
+	p.publisher.completeAndExit(p.origin)
+	p.advanceTime(RetryInterval)
+	require.Equal(t, makeReception(4, ResultComplete), v.getReception())
+}
+
 // removeNewAnswerFields makes a link behave as one from a relay of version 0.4.
 func removeNewAnswerFields(message Message) Message {
 	switch reply := message.(type) {

@@ -53,7 +53,7 @@ func (r *replica) reviewOffer() {
 		return
 	}
 	r.useTime = r.node.now
-	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 {
+	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 || r.awaitsUnofferedRecords() {
 		return
 	}
 	if r.needsPublisher() {
@@ -64,6 +64,12 @@ func (r *replica) reviewOffer() {
 		r.pinIfPossible()
 	}
 	o.session.sendMessage(Acknowledgement{Track: r.track.key, Log: r.header.ID})
+}
+
+// awaitsUnofferedRecords reports whether a reader needs records that the publisher has evicted since it sent them. They arrive, or are reported as unavailable.
+func (r *replica) awaitsUnofferedRecords() bool {
+	u := r.upstream
+	return u != nil && u.session == r.offer.session && len(r.listNeededRanges().Intersect(u.requested).Subtract(r.offer.ranges)) > 0
 }
 
 // restoreOfferedRanges fetches what a limit has evicted once a reader has stalled, so that the origin can pin the whole log.

@@ -376,3 +376,35 @@ func TestOriginWithATrimmedLogAwaitsAFirstRequest(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+// The origin holds the whole log, so it acknowledges at once, although no peer can reach it.
+func TestOriginThatIsCutOffConfirmsNoLostObject(t *testing.T) {
+	h := newHandover(t, 1, true, Preferences{})
+	h.publisher.writeGroups(1, handoverObjectBytes)
+	h.peerLink.isBlocked, h.peerLink.remote.isBlocked = true, true
+	h.writeTrack()
+	h.viewer.SetAnnounced(Publication{})
+	h.advanceAndExit(SettleTimeout + RetryInterval)
+	require.Equal(t, makeReception(2, ResultUnknown), h.viewer.getReception())
+	var violation error
+	if h.publisher.GetResult() == ResultComplete {
+		violation = errors.New("the result of the writer is complete, although its viewer has timed out during a cut of the origin")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// The origin cannot tell a crashed viewer from one that resumes, and no longer has the whole log.
+func TestCrashedViewerOfATrimmedLogDelaysNoPublisher(t *testing.T) {
+	h := newHandover(t, 1, false, Preferences{MaxLatency: MaxSuccessorDelay})
+	h.limitLogBytes(10 * handoverObjectBytes)
+	h.viewer.link.closeLink(true)
+	h.writeTrack()
+	h.advanceAndExit(3 * RetryInterval)
+	var violation error
+	if h.publisher.GetResult() == ResultPending {
+		violation = errors.New("the writer has no result 3 s after its end, although its only viewer has crashed")
+	}
+	h.advanceAndExit(maxAcknowledgementDelay)
+	require.Equal(t, ResultComplete, h.publisher.GetResult())
+	testsupport.ExpectFailure(t, violation)
+}

@@ -136,7 +136,8 @@ func (c *cursor) answersFor(earlier *cursor, r *replica) bool {
 	if known := earlier.lateStart.replica; known != nil {
 		return known == r
 	}
-	return hasPublication(r.publications, earlier.publication) || r.header.IsUnverified && earlier.announcementNumber == c.announcementNumber
+	// A publisher that has moved may never have learned of its earlier publication.
+	return hasPublication(r.publications, earlier.publication) || earlier.announcementNumber == c.announcementNumber
 }
 
 // findCopiedGroups returns the whole groups of original that the viewer has had in adapters' copies, while its route had a hop of plain moq-lite-04.

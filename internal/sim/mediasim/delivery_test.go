@@ -69,6 +69,10 @@ func TestRerouteBetweenTwoRefetchesKeepsThePublisher(t *testing.T) {
 	assert.Empty(t, evictionSetup.runSeed(1100004982).violations)
 }
 
+func TestOriginAwaitsAnObjectInFlightThatTheOfferLacks(t *testing.T) {
+	assert.Empty(t, evictionSetup.runSeed(1200010486).violations)
+}
+
 func TestSchedulesWithEvictionsConfirmNoLostObject(t *testing.T) {
 	runSchedules(t, evictionSetup, 1000)
 }
