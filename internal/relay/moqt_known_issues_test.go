@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
@@ -39,6 +41,28 @@ func TestEvictedMoQTGroupWithSubgroupsIsFetchedAgain(t *testing.T) {
 		var violation error
 		if _, fetched := m.viewer.listDeliveries(); !slices.Contains(fetched, "0/1 #1 0.1") {
 			violation = fmt.Errorf("the answer %q to the FETCH lacks the objects of group 0", fetched)
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+func TestMoQTSubgroupThatLagsByFourSecondsSurvivesAMove(t *testing.T) {
+	runOnMoQTMove(t, func(t *testing.T, m *moqtMove) {
+		for group := range uint64(4) {
+			require.NoError(t, m.first.writeSubgroup(moqt.Subgroup{Group: group}, 0).Close())
+			time.Sleep(time.Second)
+		}
+		lagging := makeMoQTObject(0, 1)
+		lagging.Subgroup = 1
+		m.movePublisher(makeAnswerWithLargest(4, 0))
+		m.sendFill(t, makeMoQTObject(4, 0))
+		go m.publisher.serveFetches([]moqt.Object{makeMoQTObject(0, 0), lagging})
+		time.Sleep(settleDelay)
+		m.finishTrack(0)
+		code := m.downstream.expectMessage(moqt.TypePublishDone).Code
+		var violation error
+		if subscribed, _ := m.viewer.listDeliveries(); code == moqt.DoneTrackEnded && !slices.Contains(subscribed, "0/1 #1 0.1") {
+			violation = fmt.Errorf("the deliveries %q lack object 1 of group 0, and the track ends without an error", subscribed)
 		}
 		testsupport.ExpectFailure(t, violation)
 	})
