@@ -46,8 +46,9 @@ type Session struct {
 	priorities   PriorityScope
 	backlog      backlogSlot
 	heldBytes    int
-	payloadBytes int          // Of its queuedPayloads.
-	waitingFlows queue[*Flow] // See Flow.AwaitPayloadSpace.
+	payloadBytes int            // Of its queuedPayloads.
+	waitingFlows queue[*Flow]   // See Flow.AwaitPayloadSpace.
+	acceptor     *groupAcceptor // Nil until AcceptGroups has run on an EventSession.
 	isClosed     bool
 }
 
@@ -60,7 +61,7 @@ func (l *Loop) Attach(session transport.Session, config SessionConfig, newProtoc
 	s := &Session{loop: l, config: config, transport: session}
 	s.events, _ = session.(transport.EventSession)
 	l.Post(func() { s.protocol = newProtocol(s) })
-	context.AfterFunc(session.Context(), func() { l.Post(s.handleClose) })
+	context.AfterFunc(session.Context(), func() { l.Post(s.handleTransportEnd) })
 	return s
 }
 
@@ -90,6 +91,19 @@ func (s *Session) Abort(code transport.ErrorCode, reason string) {
 func (s *Session) markClosed() {
 	s.AddHeldBytes(-s.heldBytes)
 	s.isClosed = true
+}
+
+// handleTransportEnd first passes on the groups that have arrived together with a client's close. The transport does not report those.
+func (s *Session) handleTransportEnd() {
+	closure, hasCode := errors.AsType[*transport.Error](context.Cause(s.transport.Context()))
+	if s.acceptor == nil || s.isClosed || !s.config.IsClient || !hasCode || !closure.IsRemote {
+		s.handleClose()
+		return
+	}
+	for hasMore := true; hasMore; {
+		hasMore = s.acceptor.acceptBatch()
+	}
+	s.loop.events.pushItems(event{run: s.handleClose})
 }
 
 func (s *Session) handleClose() {
@@ -180,6 +194,13 @@ type groupAcceptor struct {
 }
 
 func (a *groupAcceptor) acceptGroups() {
+	if a.session.acceptor = a; a.acceptBatch() {
+		a.session.loop.Post(a.acceptGroups)
+	}
+}
+
+// acceptBatch reports whether further streams may be waiting.
+func (a *groupAcceptor) acceptBatch() bool {
 	s, batch := a.session, a.session.loop.acceptedStreams[:]
 	count := s.events.TakeReceiveStreams(batch, a.requestCall)
 	for _, incoming := range batch[:count] {
@@ -188,9 +209,8 @@ func (a *groupAcceptor) acceptGroups() {
 		stream.events = s.events.ObserveStream(incoming, (*streamObserver)(stream))
 		s.loop.events.pushItems(event{stream: stream})
 	}
-	if clear(batch[:count]); count == len(batch) {
-		s.loop.Post(a.acceptGroups)
-	}
+	clear(batch[:count])
+	return count == len(batch)
 }
 
 // GroupHeaderReader reads a unidirectional stream of moq-lite up to the end of its GROUP message.

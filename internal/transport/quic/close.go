@@ -19,6 +19,8 @@ const (
 
 // closure is the state of a connection that has ended (RFC 9000, section 10.2).
 type closure struct {
+	// unaccepted has the unidirectional streams that were waiting at the peer's close. Their input stays readable.
+	unaccepted deque[*Stream]
 	// err is the cause that the application sees, and sentError what the peer is told.
 	err, sentError error
 	// endTime is when the connection can be forgotten. It is Never until the first CONNECTION_CLOSE is written.
@@ -79,7 +81,11 @@ func (c *Connection) handleCloseFrame(now time.Duration, frameType int64, fields
 		err = c.codec.DecodeClose(code, reason)
 	}
 	if !fields.isTruncated {
-		c.endConnection(closure{err: err, isSilent: true, endTime: now + min(3*c.recovery.getProbeDelay(), maxClosingPeriod)})
+		state := closure{err: err, isSilent: true, endTime: now, unaccepted: c.streams.counts[Unidirectional].unaccepted}
+		if state.unaccepted.getLength() == 0 { // Otherwise the endpoint would keep their bytes, which no limit counts any more.
+			state.endTime += min(3*c.recovery.getProbeDelay(), maxClosingPeriod)
+		}
+		c.endConnection(state)
 	}
 }
 

@@ -132,8 +132,11 @@ func (c *Connection) CanAcceptStream(direction Direction) bool {
 	return c.streams.counts[direction].unaccepted.getLength() > 0
 }
 
-// AcceptStream returns the next incoming stream, or nil.
+// AcceptStream returns the next incoming stream, or nil. After the peer's close, it still returns the unidirectional ones that have preceded that.
 func (c *Connection) AcceptStream(direction Direction) *Stream {
+	if direction == Unidirectional && c.closure.unaccepted.getLength() > 0 {
+		return c.closure.unaccepted.popFront()
+	}
 	stream := c.InspectStream(direction)
 	if stream != nil {
 		stream.Accept()
