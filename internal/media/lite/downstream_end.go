@@ -1,6 +1,7 @@
 package lite
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type downstreamEnd struct {
 	mayResubscribe bool
 	// departure is the result of a log that has ended with its session, while the publisher may have moved. It is nil otherwise.
 	departure *media.Event
+	// deferredResult is the latest result of a log after which the subscription has continued, or nil. See handleIdle.
+	deferredResult *media.Event
 	// reason and code are those of the viewer's result, if hasResult is set.
 	reason            media.EndReason
 	code              transport.ErrorCode
@@ -112,8 +115,8 @@ func (d *downstream) handleResult(result *media.Event) {
 	e, out := &d.end, &d.output
 	isExact, hasEnd := result.Result <= media.ResultUnverified, result.Reason != 0
 	if result.Publication != d.publication && result.Reason != media.EndCompleted && result.Reason != media.EndFailed {
-		out.hasLoss = out.hasLoss || !isExact
-		return // The publisher has moved.
+		d.deferResult(result) // The publisher has moved.
+		return
 	}
 	if d.canFollowMove() && result.Reason == media.EndLeft && result.Result != media.ResultComplete && d.findState() == StateAnnounced {
 		e.departure, out.hasLoss = new(*result), out.hasLoss || !isExact
@@ -123,8 +126,8 @@ func (d *downstream) handleResult(result *media.Event) {
 		if state := d.findState(); state == StateLeft {
 			result.Reason, isExact = media.EndLeft, result.Result == media.ResultComplete // An assumed head proves no end.
 		} else if state == StateAnnounced && d.report == nil && result.Log != 0 {
-			out.hasLoss = out.hasLoss || !isExact
-			return // The viewer continues with the publication's next log.
+			d.deferResult(result) // The viewer continues with the publication's next log.
+			return
 		}
 	}
 	e.hasResult, e.reason, e.code = true, result.Reason, transport.ConvertErrorCode(result.Code)
@@ -144,6 +147,26 @@ func (d *downstream) handleResult(result *media.Event) {
 	// A reset would discard the whole frames of an open group that are still unsent. But a relay resumes a log that has not ended.
 	d.finishGroups(media.Range{End: media.Infinity}, d.isForRelay() && (e.reason == 0 || e.reason == media.EndStopped))
 	d.reviewEnd()
+}
+
+// deferResult records a result that ends the subscription only if no other follows.
+func (d *downstream) deferResult(result *media.Event) {
+	if d.output.hasLoss = d.output.hasLoss || result.Result > media.ResultUnverified; result.Log != 0 {
+		d.end.deferredResult = new(*result)
+	}
+}
+
+// handleIdle ends a subscription whose publication has ended without a log, or without the further one that deferResult has expected.
+func (d *downstream) handleIdle() {
+	switch result := d.end.deferredResult; {
+	case d.hasOK && !d.end.isUnannounced:
+	case !d.hasOK || result == nil:
+		d.resetSubscription(transport.CodeNoRoute)
+	default:
+		// The reason 0 would state that a bounded subscription has reached its end group.
+		result.Publication, result.Reason = d.publication, cmp.Or(result.Reason, media.EndStopped)
+		d.handleResult(result)
+	}
 }
 
 // reviewEnd does what is due, and sets the timer for the rest.

@@ -54,8 +54,8 @@ func (d *downstream) HandleTurn(maxBytes int) {
 		}
 		event, isFound := d.viewer.TakeEvent()
 		if !isFound {
-			if d.viewer.IsIdle() && !d.hasOK { // The publication has ended without a log.
-				d.resetSubscription(transport.CodeNoRoute)
+			if d.viewer.IsIdle() {
+				d.handleIdle()
 			}
 			return
 		}
