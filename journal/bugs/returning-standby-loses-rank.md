@@ -7,3 +7,4 @@
 - **Test:** `TestStandbyThatReturnsToItsRestartedRelayKeepsItsRank`, `TestStandbyThatMovesToARelayWithoutItsClaimsStaysAStandby`, `TestRestartedRelayShowsNoTakeoverByItsReturningStandby`, `TestRanksThatWereOnceLost`, `TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay`.
 - **Cost:** A new control item, with a capability. In a relay's first 4.55 s, a takeover waits up to 2.75 s for the peers' live sets, and 1 s more if its origin has restarted. `Watch` reports a takeover from during its own reconnection about 2 s later.
 - **Correction:** `Watch` at first held such a start after every failover, and a model tester saw a successor start after 5.2 s instead of 2.5 s. It now does so only if it returns to the same address, or both publications have one origin (`TestSuccessorStartsInTimeInAWatchThatFailsOver`).
+- **Open:** a `Watch` that fails over to another relay which has just restarted still ends the winner for a standby there. It cannot tell that standby from a successor, so nothing was tried (`TestWatchSeesNoRestartWhenAStandbyMovesToARestartedFallback`).

@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -56,4 +57,24 @@ func TestDrainingOriginPassesAnEndToThePreviousRelease(t *testing.T) {
 		}
 		require.NoError(t, violation)
 	})
+}
+
+// The table takes 10 s on the link to the next relay, whose lease reports wait behind it.
+func TestWatchThatADrainMovesToASlowLinkEndsNothing(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		origin, names := startRelay(t, "origin"), generateNames("live", 400)
+		for index := range names {
+			names[index] += strings.Repeat("x", 500) // The stream would compress a common prefix.
+		}
+		draining := startRelay(t, "draining", "--peer", origin.peerAddress)
+		require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, names...))
+		slowPath := startPath(t, origin.clientAddress, netem.Properties{Delay: 40 * time.Millisecond, MbitPerSecond: 0.16})
+		recorder := recordWatch(t, dialClient(t, draining.clientAddress, slowPath.address), "")
+		recorder.waitForCounts(t, eventCounts{startCount: len(names)}, setupTimeout)
+
+		draining.stopProcess(t, syscall.SIGTERM)
+		violation = recorder.checkNoEnd()
+	})
+	testsupport.ExpectIntermittentFailure(t, violation)
 }

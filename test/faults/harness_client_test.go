@@ -109,6 +109,13 @@ func (r *eventRecorder) listEvents() []recordedEvent {
 	return slices.Clone(r.events)
 }
 
+func (r *eventRecorder) checkNoEnd() error {
+	if counts := r.getCounts(); counts.endCount > 0 {
+		return fmt.Errorf("the counts are %+v, expected no end of a name whose publisher has stayed", counts)
+	}
+	return nil
+}
+
 func (r *eventRecorder) getCounts() eventCounts {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The claims of the moves need about 10 s on the link from the next origin.
@@ -49,21 +50,33 @@ func TestMovesWhoseClaimsOutlastTheLeaseEndNothing(t *testing.T) {
 	}
 }
 
-// The names need 1.5 s on the uplink to the next relay. The publisher has sent nothing but acknowledgements before the crash.
+// failOverTable crashes the relay of an idle publisher after idleDuration. Its uplink to the next relay carries 120 names a second.
+func failOverTable(t *testing.T, nameCount int, idleDuration time.Duration) *eventRecorder {
+	next, names := startRelay(t, "next"), generateNames(strings.Repeat("x", 500), nameCount)
+	origin := startRelay(t, "origin", "--peer", next.peerAddress)
+	publisher := dialClient(t, origin.clientAddress, startPath(t, next.clientAddress, netem.Properties{Delay: time.Millisecond, MbitPerSecond: 0.5}).address)
+	require.NoError(t, publisher.Publish(nil, names...))
+	recorder := recordAnnouncements(t, dialSession(t, next.clientAddress, nil))
+	recorder.waitForCounts(t, eventCounts{startCount: nameCount}, setupTimeout)
+
+	time.Sleep(idleDuration)
+	origin.stopProcess(t, syscall.SIGKILL)
+	time.Sleep(2 * maxEndDelay)
+	return recorder
+}
+
 func TestIdlePublisherLeavesACrashedRelayInTimeForALongTable(t *testing.T) {
+	const nameCount = 185
 	for phase := time.Duration(0); phase < 500*time.Millisecond; phase += 100 * time.Millisecond {
 		runVirtualSubtest(t, phase.String(), func(t *testing.T) {
-			next, names := startRelay(t, "next"), generateNames(strings.Repeat("x", 500), 185)
-			origin := startRelay(t, "origin", "--peer", next.peerAddress)
-			publisher := dialClient(t, origin.clientAddress, startPath(t, next.clientAddress, netem.Properties{Delay: time.Millisecond, MbitPerSecond: 0.5}).address)
-			require.NoError(t, publisher.Publish(nil, names...))
-			recorder := recordAnnouncements(t, dialSession(t, next.clientAddress, nil))
-			recorder.waitForCounts(t, eventCounts{startCount: len(names)}, setupTimeout)
-
-			time.Sleep(2*time.Second + phase)
-			origin.stopProcess(t, syscall.SIGKILL)
-			time.Sleep(2 * maxEndDelay)
-			require.Equal(t, eventCounts{startCount: len(names)}, recorder.getCounts())
+			require.Equal(t, eventCounts{startCount: nameCount}, failOverTable(t, nameCount, 2*time.Second+phase).getCounts())
 		})
 	}
+}
+
+// The uplink stands for the time that the next relay needs for a large table or a herd.
+func TestFailoverWhoseNamesOutlastTheLeaseEndsNothing(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) { violation = failOverTable(t, 400, 2*time.Second).checkNoEnd() })
+	testsupport.ExpectFailure(t, violation)
 }

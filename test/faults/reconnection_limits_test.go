@@ -3,10 +3,12 @@
 package faults_test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,4 +105,22 @@ func TestOnlyLiveSessionsCountAgainstALimitOnSessions(t *testing.T) {
 			require.Equal(t, eventCounts{1, 0}, recorder.getCounts())
 		})
 	}
+}
+
+// Each source port takes an entry of every NAT and load balancer on the path.
+func TestClientOfAnUnansweringAddressOpensFewSourcePorts(t *testing.T) {
+	const outage, maxPortCount = 25 * time.Second, 50
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		backend, portCount := startRelay(t, "backend"), atomic.Int64{}
+		dialClient(t, startLoadBalancer(t, func() string {
+			portCount.Add(1)
+			return backend.clientAddress
+		}))
+		backend.stopProcess(t, syscall.SIGKILL)
+		if time.Sleep(outage); portCount.Load() > maxPortCount {
+			violation = fmt.Errorf("the client has used %d source ports in %v, expected at most %d", portCount.Load(), outage, maxPortCount)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // A Watch and a standby have only one relay, which restarts. The winner is there too and returns before or after the standby, or it is at the neighbor.
@@ -40,6 +41,31 @@ func TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay(t *testing.T) {
 			require.Equal(t, eventCounts{len(names), 0}, recorder.getCounts())
 		})
 	}
+}
+
+// The Watch and the standby reach their fallback just after it has started, and before the winner's publication does.
+func TestWatchSeesNoRestartWhenAStandbyMovesToARestartedFallback(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		origin := startRelay(t, "origin")
+		originPath := startPath(t, origin.peerAddress, netem.Properties{Delay: 150 * time.Millisecond})
+		first, fallback := startRelay(t, "first", "--peer", origin.peerAddress), startRelay(t, "fallback", "--peer", originPath.address)
+		origin.waitForLinks(t, 2)
+		require.NoError(t, dialClient(t, first.clientAddress, fallback.clientAddress).Publish(nil, "live"))
+		time.Sleep(time.Second)
+		require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "live"))
+		time.Sleep(maxEndDelay)
+		recorder := recordWatch(t, dialClient(t, first.clientAddress, fallback.clientAddress), "")
+		recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+
+		first.stopProcess(t, syscall.SIGKILL)
+		fallback.stopProcess(t, syscall.SIGKILL)
+		time.Sleep(2500 * time.Millisecond)
+		fallback.startProcess(t)
+		time.Sleep(2 * maxEndDelay)
+		violation = recorder.checkNoEnd()
+	})
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
 
 // The relay of the Watch crashes together with its publisher.
