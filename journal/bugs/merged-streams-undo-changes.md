@@ -16,5 +16,5 @@ The same tester then found three more:
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | After a drain, a name with a standby ended for 2 s. | At its exit the draining relay returned to its own publication, and the merge followed that move. | A move to a lower ID needs all counted streams. | `TestMoveToAnOlderPublicationNeedsAllRelays` |
-| A departed publication started from a late stream. | The stream that had set the gate passed it with any ID, and a higher ID passed from any stream. | No stream starts a departed ID, and a takeover does not pass another stream's departure. | A case of `TestSeveralStreamsOutputEachChangeOnce` |
+| A departed publication started from a late stream. | The stream that had set the gate passed it with any ID, and a higher ID passed from any stream. | No stream starts a departed ID, and a takeover waits until its stream has reached the time of another's departure. Holding it for the whole gate delayed a live successor by 5 s, as a further tester found. | A case of `TestSeveralStreamsOutputEachChangeOnce` |
 | After an outage of the command's network, differences replaced the events. | The first probe to get through chose the relay. | The relay that has the position is probed again, for up to 1 s. | `TestRelayWithThePositionIsPreferredAfterAnOutage` |

@@ -187,12 +187,15 @@ func TestSeveralStreamsOutputEachChangeOnce(t *testing.T) {
 			},
 		},
 		"only a late relay has had a takeover, and then starts a departed publication": {
-			[]string{"end x 1 departure", "b: end x 1 takeover", "b: start x 2 takeover", "b: end x 2 departure", "b: start x 1 failover", "b: end x 1 departure", "wait 9s"},
+			[]string{
+				"end x 1 departure", "b: lag 1s", "b: end x 1 takeover", "b: start x 2 takeover", "b: end x 2 departure",
+				"b: lag 0s", "b: start x 1 failover", "b: end x 1 departure", "wait 9s",
+			},
 			[]string{"end x 1 departure", "wait 9s"},
 		},
 		"a takeover crosses a departure": {
-			[]string{"end x 1 departure", "b: end x 1 takeover", "b: start x 2 takeover", "wait 100ms", "start x 2 publish", "wait 9s"},
-			[]string{"end x 1 departure", "wait 100ms", "start x 2 publish", "wait 9s"},
+			[]string{"end x 1 departure", "b: end x 1 takeover", "wait 100ms", "b: start x 2 takeover", "wait 9s"},
+			[]string{"end x 1 departure", "wait 100ms", "start x 2 takeover", "wait 9s"},
 		},
 		"the departure of another publication ends nothing": {
 			[]string{"end x 1 takeover", "start x 2 takeover", "b: end x 1 departure", "wait 9s"}, []string{"end x 1 takeover", "start x 2 takeover", "wait 9s"},

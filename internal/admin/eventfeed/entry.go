@@ -64,8 +64,10 @@ func (g *gate) admitsClaim(c *claim) bool {
 		return false
 	case c.stream == g.reporter && !c.receivedAt.Before(g.setAt):
 		return true
-	case g.cause == events.CauseDeparture && (c.cause == events.CauseTakeover || (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun)):
-		return false // That relay has not had the departure, so the successor may have left too.
+	case g.cause == events.CauseDeparture && (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun):
+		return false // A publisher that ends a name while it moves ends both publications.
+	case g.cause == events.CauseDeparture && c.cause == events.CauseTakeover && c.stream.completeUntil.Before(g.setAt):
+		return false // The stream has not reached the departure, and the successor may have left before that.
 	}
 	isRestart := c.cause == events.CauseRecovery || c.cause == events.CauseFailover || g.cause == events.CauseTimeout
 	return c.id > g.maxID || isRestart && !c.receivedAt.Before(g.setAt)
