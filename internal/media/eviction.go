@@ -61,13 +61,7 @@ func (r *replica) evictExpiredObjects(requested RangeSet) {
 }
 
 // getMaxBytes returns the limit of the log. The records after a very large object must not evict it at once.
-func (r *replica) getMaxBytes() int {
-	maxBytes := max(r.node.config.MaxLogBytes, 2*r.maxEntryBytes)
-	if r.offer != nil {
-		return max(maxBytes, r.offer.maxBytes)
-	}
-	return maxBytes
-}
+func (r *replica) getMaxBytes() int { return max(r.node.config.MaxLogBytes, 2*r.maxEntryBytes) }
 
 // trimCache evicts the oldest arrivals until maxBytes are left. It spares a record that a reader has had no time to take.
 func (r *replica) trimCache(maxBytes int) {
@@ -90,13 +84,10 @@ func (r *replica) trimEntry(evicted Range) {
 	r.evictEntry(evicted.Start)
 }
 
-// getPinnableBytes returns what other logs leave of the quarter of Config.MaxBytes that is exempt from eviction.
-func (r *replica) getPinnableBytes() int {
-	return r.node.config.MaxBytes/4 - r.node.pinnedBytes + r.pinnedBytes
-}
-
+// canPin reports whether the log fits the quarter of Config.MaxBytes that is exempt from eviction.
 func (r *replica) canPin() bool {
-	return r.byteCount <= r.getMaxBytes() && (r.node.config.MaxBytes == 0 || r.byteCount <= r.getPinnableBytes())
+	n := r.node
+	return r.byteCount <= r.getMaxBytes() && (n.config.MaxBytes == 0 || n.pinnedBytes-r.pinnedBytes+r.byteCount <= n.config.MaxBytes/4)
 }
 
 // pinIfPossible exempts the log from eviction, or ends that if it has outgrown the limits.

@@ -10,11 +10,9 @@ import (
 type offer struct {
 	session        *Session
 	ranges         RangeSet
-	lacked         RangeSet // The part of ranges that has never arrived, or that restoreOfferedRanges requests again.
+	lacked         RangeSet // The part of ranges that has never arrived.
 	time           timing.Time
 	isAcknowledged bool
-	isRestored     bool // restoreOfferedRanges has run.
-	maxBytes       int  // If it is higher than Config.MaxLogBytes, it replaces that.
 }
 
 func (s *Session) handleOffer(message Offer) {
@@ -53,11 +51,7 @@ func (r *replica) reviewOffer() {
 		return
 	}
 	r.useTime = r.node.now
-	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 || r.awaitsUnofferedRecords() {
-		return
-	}
-	if r.needsPublisher() {
-		r.restoreOfferedRanges()
+	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 || r.awaitsUnofferedRecords() || r.needsPublisher() {
 		return
 	}
 	if o.isAcknowledged = true; !r.isTrimmed() {
@@ -70,25 +64,6 @@ func (r *replica) reviewOffer() {
 func (r *replica) awaitsUnofferedRecords() bool {
 	u := r.upstream
 	return u != nil && u.session == r.offer.session && len(r.listNeededRanges().Intersect(u.requested).Subtract(r.offer.ranges)) > 0
-}
-
-// restoreOfferedRanges fetches what a limit has evicted once a reader has stalled, so that the origin can pin the whole log.
-// The reader may be a crashed relay, for which the publisher would wait in vain, or one that is cut off and still needs the log.
-func (r *replica) restoreOfferedRanges() {
-	o := r.offer
-	isStalled := func(d *reader) bool {
-		return d.needsAllRecords() && r.track.isDue(d.progressTime+maxAcknowledgementDelay)
-	}
-	if o.isRestored {
-		o.maxBytes = 0 // That has not sufficed.
-	} else if maxBytes := r.getPinnableBytes(); maxBytes > r.getMaxBytes() && r.canRestore() && slices.ContainsFunc(r.readers, isStalled) {
-		o.isRestored, o.maxBytes, o.lacked = true, maxBytes, r.subtractKnown(o.ranges)
-	}
-}
-
-// canRestore reports whether the publisher has all records whose eviction prevents the acknowledgement.
-func (r *replica) canRestore() bool {
-	return !r.node.isDraining && r.isTrimmed() && len(r.listTrimmedRanges().Subtract(r.offer.ranges)) == 0
 }
 
 // needsPublisher reports whether a reader may yet request an offered record that the origin cannot guarantee.
@@ -125,16 +100,13 @@ func (r *replica) awaitsResumption() bool {
 	return mayResume && r.offer != nil && !r.offer.isAcknowledged && r.header.Properties.IsOrdered && r.node.isOriginOf(r.getLocation()) && r.isTrimmed()
 }
 
-func (r *replica) isTrimmed() bool { return len(r.listTrimmedRanges()) > 0 }
-
-// listTrimmedRanges returns the offered records that a limit has evicted. After a recent
-// eviction from an ordered log, that includes those that its publisher has evicted too.
-func (r *replica) listTrimmedRanges() RangeSet {
+// isTrimmed reports whether a limit has evicted any offered record, or recently one of an ordered log that its publisher has evicted too.
+func (r *replica) isTrimmed() bool {
 	due := r.offer.ranges
 	if r.header.Properties.IsOrdered && r.trimTime > r.endTime-Retention {
 		due = RangeSet{{Position{Group: r.header.FirstGroup}, Infinity}}
 	}
-	return r.subtractKnown(due).Intersect(RangeSet{{End: r.trimmedEnd}})
+	return r.subtractKnown(due).Overlaps(Range{End: r.trimmedEnd})
 }
 
 // needsAllRecords reports whether d skips nothing of an ended log, and lacks records or has readers that do.

@@ -118,28 +118,6 @@ func TestPublisherFailsIfAStalledViewerNeedsWhatTheOriginHasEvicted(t *testing.T
 	})
 }
 
-func TestOriginRestoresATrimmedLogForAStalledSubscriber(t *testing.T) {
-	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
-		h.limitLogBytes(10 * handoverObjectBytes)
-		h.origin.SetMaxBytes(8 * handoverObjectCount * handoverObjectBytes)
-		h.writeTrack()
-		h.advanceAndExit(maxAcknowledgementDelay + 3*RetryInterval)
-		require.Equal(h, ResultComplete, h.publisher.GetResult())
-		h.sendSlowly(sender, testStep)
-		h.requireDelivery()
-	})
-}
-
-func TestPublisherFailsIfATrimmedLogOfAStalledSubscriberCannotBePinned(t *testing.T) {
-	runForEachBottleneck(t, func(h *handover, _ *linkEnd) {
-		h.limitLogBytes(10 * handoverObjectBytes)
-		h.origin.SetMaxBytes(2 * handoverObjectCount * handoverObjectBytes)
-		h.writeTrack()
-		h.advanceAndExit(maxAcknowledgementDelay + SettleTimeout + 3*RetryInterval)
-		require.Equal(h, ResultUnknown, h.publisher.GetResult())
-	})
-}
-
 // The origin has the same input if a viewer still waits behind the silent relay, and then loses the evicted objects.
 func TestOrderedLogIsConfirmedLongAfterAViewerHasLeftItsCrashedRelay(t *testing.T) {
 	h := newHandover(t, 1, true, Preferences{})

@@ -46,7 +46,7 @@ func (r *replica) listNeededRanges() RangeSet {
 		}
 	}
 	if r.offer != nil {
-		refetched = append(refetched, r.offer.lacked...)
+		pending = append(pending, r.offer.lacked...)
 	}
 	return r.subtractKnown(uniteRanges(append(uniteRanges(pending).Subtract(r.evicted), refetched...)))
 }

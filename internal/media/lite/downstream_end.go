@@ -175,7 +175,7 @@ func (d *downstream) reviewEnd() {
 	if now >= d.okDeadline && !d.isClosed {
 		d.sendOK(0, nil)
 	}
-	d.viewer.SetSending(e.hasResult && (len(d.output.groups) > 0 || e.confirmation == confirmationPending || d.report != nil))
+	d.viewer.SetSending(e.hasResult && d.report != nil) // A subscriber with a report closes once it has all groups.
 	endTime := timing.Infinity
 	if e.hasResult && len(d.output.groups) == 0 && !e.hasFIN && e.confirmation != confirmationPending {
 		endTime = d.getEndTime()

@@ -42,3 +42,8 @@ func TestFailbackThroughThePreviousReleaseRevokesATakeover(t *testing.T) {
 func TestLongStallOfASparseTrackAtATakeoverHidesNoObject(t *testing.T) {
 	testsupport.ExpectFailure(t, findViolations(t, makeReportCallSetup(t), 810009305, violationSilentLoss))
 }
+
+// Two relays disagree on the location of a log, and keep asking each other for it.
+func TestRelaysForgetALogWhoseLocationIsDisputed(t *testing.T) {
+	testsupport.ExpectFailure(t, findViolations(t, makeReportSetup(t), 1250002697, violationLeak))
+}
