@@ -125,3 +125,18 @@ func TestRunWithAnotherCatalogIsRestartedAndDeliversIt(t *testing.T) {
 		player.requireGroups(expected)
 	})
 }
+
+func TestSubscriptionEndsWhenItsPublisherLeavesBetweenTwoLogs(t *testing.T) {
+	runCases(t, map[string]lite.Remote{"client": lite.RemoteClient, "peer": lite.RemotePeer}, func(t *testing.T, remote lite.Remote) {
+		n := newTestNode(t)
+		w, player := n.startLog(nil), n.subscribeAs(remote, v1.Options{})
+		advanceTime(100 * time.Millisecond)
+		w.writeGroups(1, 1)
+		w.endLog(media.EndStopped)
+		advanceTime(time.Second)
+		n.loop.Call(w.source.Close)
+		n.endPublication()
+		player.requireReset(transport.CodeNoRoute)
+		player.requireGroups(map[uint64]string{0: wholeFrame})
+	})
+}
