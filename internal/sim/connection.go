@@ -39,6 +39,8 @@ type connection struct {
 	attachedAt time.Duration
 	// isOutputAllowed is false until the peer's requests have arrived.
 	isOutputAllowed bool
+	// isCreditPending is set from the end of a blockAnnounce fault until the process, which may be paused, handles that.
+	isCreditPending bool
 	isClosed        bool
 	isRoutine       bool          // It applies to the output that is being written.
 	inputWait       time.Duration // Of the latest packet.
@@ -89,6 +91,7 @@ func (c *connection) handleEvent(event event) {
 	case eventClose:
 		c.closeSilently()
 	case eventUnstall:
+		c.isCreditPending = false
 		c.resumeStreams()
 	}
 }

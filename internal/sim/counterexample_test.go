@@ -39,6 +39,14 @@ func TestHeartbeatsDoNotHideStalledStream(t *testing.T) {
 	}
 }
 
+// The first tick after the pause precedes the credit that has arrived during it.
+func TestRelayThatResumesAfterALongBlockOfItsAnnounceStreamLinksAgain(t *testing.T) {
+	runInEachMix(t, func(mix versionMix) Schedule {
+		return newScript("A-B", mix).addFault(500, blockAnnounce, "A", "B").publish(600, "A", "x").publish(900, "A", "y").publish(1200, "A", "z").
+			pause(1800, "A").addFault(34000, unstall, "A", "B").resume(34000, "A").build(45000)
+	}, func(o outcome) { o.requireTransitions("z", 1, 1, "B") })
+}
+
 func TestRestartedRelayDoesNotShowBroadcastOfKilledOrigin(t *testing.T) {
 	runInEachMix(t, func(mix versionMix) Schedule {
 		return newScript("A-B B-C", mix).publish(0, "A", "x").kill(2000, "A").kill(2200, "C").start(2300, "C").build(10000)

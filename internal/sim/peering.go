@@ -102,6 +102,9 @@ func (p *peering) applyFault(applied fault) {
 	case blockAnnounce:
 		path.isStalled[announceStream], path.isBlocked = true, true
 	case unstall:
+		if sender != nil && path.isBlocked {
+			sender.isCreditPending = true
+		}
 		path.isStalled, path.isBlocked, path.isWithholding = [2]bool{}, false, [2]bool{}
 		p.simulation.recordLinkCondition(p)
 		for _, affected := range []*connection{sender, receiver} {

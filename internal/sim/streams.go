@@ -186,7 +186,7 @@ func (c *connection) Close(err error) {
 		s.logLine(c.process.name, "link", "%s is closed: %v", c.remote.process.name, err)
 	}
 	switch {
-	case errors.Is(err, link.ErrTimedOut), errors.Is(err, link.ErrStalled) && c.path.isBlocked:
+	case errors.Is(err, link.ErrTimedOut), errors.Is(err, link.ErrStalled) && (c.path.isBlocked || c.isCreditPending):
 		// The next session works until a stall withholds data from it too.
 		peering.paths[0].isWithholding, peering.paths[1].isWithholding = [2]bool{}, [2]bool{}
 		s.recordLinkCondition(peering)
