@@ -5,7 +5,8 @@
 - **Cause:** `moq-relay` resets the unacknowledged groups with code 1, so their headers never arrive. The border ignored that code, which also follows each subscription that it cancels itself.
 - **Fix:** Such a reset makes the result `unknown` for each plain subscription of the session that ends within 0.5 s of it. Without that limit, any cancelled subscription could fail all idle tracks of the link.
 - **Tests:** Four cases of `TestForeignEndIsAnErrorOnlyIfItCutsABacklog`, and `TestGroupsThatAnExternalRelayDiscardsAtAnEndDuringACutAreReported`.
-- **Cost:** A whole track gets `unknown` if it ends as another one of its link loses a group in that way.
+- **A regression of the first fix:** a model tester got `unknown` for 8 to 14 of 18 whole tracks while other viewers unsubscribed. The reset now counts only just after a pause of all the link's groups.
+- **Cost:** A whole track gets `unknown` if it ends as another one of its link loses a group in an outage.
 - **Still open:** An outage before the border's neighbor leaves no trace. These are the results for 8 lost groups:
 
 | Outage | Result | Reason |

@@ -44,6 +44,7 @@ func (f *feed) recordData() {
 		l.backlogEnd = now + min(pause/2, gapTimeout) // That leaves a sparse track some time before its next frame.
 	}
 	l.dataTime = now
+	f.session.recordInput()
 }
 
 func (f *feed) emitRecord(record media.Record) error {

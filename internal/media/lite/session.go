@@ -79,8 +79,10 @@ type Session struct {
 	backlogTime timing.Time
 	// headerFailureTime is when a group was last discarded before its header had arrived, or 0.
 	headerFailureTime timing.Time
-	// headerResetTime is the same for a group whose reset has followed the end of some subscription or of its route.
+	// headerResetTime is the same for a group that was reset during an outage, at the end of some subscription or of its route.
 	headerResetTime timing.Time
+	// inputTime is that of the latest input of any group, and resumeTime that of the latest after a pause.
+	inputTime, resumeTime timing.Time
 	// hasReported is set once the remote side has confirmed a delivery report.
 	hasReported bool
 
@@ -161,9 +163,17 @@ func (s *Session) HandleHeaderFailure(err error) {
 	code := getResetCode(err)
 	if errors.Is(err, os.ErrDeadlineExceeded) || code == transport.CodeGroupTooOld || code == transport.CodeReaderTooSlow {
 		s.headerFailureTime = s.host.GetTime()
-	} else {
-		s.headerResetTime = s.host.GetTime()
+	} else if s.recordInput(); s.inputTime-s.resumeTime < pauseDuration { // On a working link such resets follow each cancelled subscription.
+		s.headerResetTime = s.inputTime
 	}
+}
+
+func (s *Session) recordInput() {
+	now := s.host.GetTime()
+	if now-s.inputTime > pauseDuration {
+		s.resumeTime = now
+	}
+	s.inputTime = now
 }
 
 // HandleClose follows the end of the transport session.

@@ -62,7 +62,14 @@ func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
 		}, media.ResultUnknown},
 		"group without a header":               {func(s scriptedSubscription) { s.resetGroupBeforeHeader(0) }, media.ResultUnknown},
 		"group without a header after the end": {resetGroupAfter(200 * time.Millisecond), media.ResultUnknown},
-		"later group of another track":         {resetGroupAfter(time.Second), media.ResultUnverified},
+		"group of another track on a working link": {func(s scriptedSubscription) {
+			for sequence := range uint64(5) {
+				advanceTime(200 * time.Millisecond)
+				s.sendGroups(3 + sequence)
+			}
+			s.resetGroupBeforeHeader(0)
+		}, media.ResultUnverified},
+		"later group of another track": {resetGroupAfter(time.Second), media.ResultUnverified},
 		"earlier group of another track": {func(s scriptedSubscription) {
 			s.resetGroupBeforeHeader(0)
 			advanceTime(time.Second)
