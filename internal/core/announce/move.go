@@ -50,7 +50,7 @@ func (a *Announcer) canContinue(p, current *claims.Publication, isLost bool) boo
 	case !isLost: // A process that has just started can mint the lower ID.
 		return (p.ID > current.ID || !current.IsRouted() || current.IsSilent()) && p.IsRouted() && p.IsFresh(p.GetHeardAt())
 	case p.ID < current.ID && current.IsEnded(): // A session that the publisher has lost must not prolong a broadcast that it has ended.
-		if p.IsSilent() || p.IsSupersededBy(current) && (!p.IsReachable() || !p.IsFresh(p.GetHeardAt())) {
+		if p.IsSilent() || p.HasOriginExited() || p.IsSupersededBy(current) && (!p.IsReachable() || !p.IsFresh(p.GetHeardAt())) {
 			return false
 		}
 	}

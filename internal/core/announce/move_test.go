@@ -45,14 +45,18 @@ func (f *moveFixture) publishAt(relayIndex int, credential string, hopID uint64)
 	return p
 }
 
-// restartOrigin crashes relay 0, whose watcher is not replaced.
-func (f *moveFixture) restartOrigin(downtime time.Duration) {
+// stopOrigin closes the links of relay 0, whose watcher is not replaced.
+func (f *moveFixture) stopOrigin() {
 	origin := f.Relays[0]
 	origin.GetEndpoint(f.Relays[1]).Disconnect()
 	origin.GetEndpoint(f.Relays[3]).Disconnect()
 	f.watchers[0] = nil
+}
+
+func (f *moveFixture) restartOrigin(downtime time.Duration) {
+	f.stopOrigin()
 	f.requireEvents(downtime)
-	origin.Restart()
+	f.Relays[0].Restart()
 	f.AddLink(0, 1, f.isV1).SetDelay(moveLinkDelay)
 	f.AddLink(0, 3, f.isV1).SetDelay(moveLinkDelay)
 }
@@ -235,5 +239,37 @@ func TestStandbyThatReturnsWithoutTheWinnerStartsAtTheEndOfItsLease(t *testing.T
 		f.requireEvents(timing.Lease - 4*timing.Tick)
 		f.requireEvents(2*time.Second, "-live", "+live")
 		f.requireEvents(timing.Retention)
+	})
+}
+
+// The publisher keeps its previous session after the move, so that origin hears it until it exits.
+func TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runMove(t, func(f *moveFixture) {
+			origin := f.Relays[0]
+			origin.Table.LeaveTrees()
+			moved := f.publishAt(2, "alice", movingHopID)
+			f.requireEvents(time.Second)
+			origin.Table.HandOverRoutes()
+			f.requireEvents(time.Second)
+			if isRestarted {
+				f.restartOrigin(timing.Tick)
+			} else {
+				f.stopOrigin()
+			}
+			f.requireEvents(3 * timing.Tick)
+			moved.Unpublish("live")
+			f.requireEvents(timing.Tick, "-live")
+		})
+	}
+}
+
+func TestDrainingOriginContinuesABroadcastWhoseMoveIsAbandoned(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		moved := f.publishAt(2, "alice", movingHopID)
+		f.Relays[0].Table.HandOverRoutes()
+		f.requireEvents(2 * time.Second)
+		moved.Session.Close()
+		f.requireEvents(timing.Lease)
 	})
 }

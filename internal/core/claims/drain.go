@@ -58,6 +58,15 @@ func (t *Table) IsDraining() bool { return t.isDraining }
 // IsRelayDraining reports whether a relay has said that it drains.
 func (t *Table) IsRelayDraining(relayID uint64) bool { return t.trees.IsDraining(relayID) }
 
+// HasOriginExited reports whether the process that has published p has a successor, or has drained and is no longer heard.
+func (p *Publication) HasOriginExited() bool {
+	o := p.origin
+	if p.HasOriginRestarted() && !p.getCohort().hasSet(o.sets[len(o.sets)-1]) && !p.IsReachable() { // A relay can learn of the sets in either order.
+		return true
+	}
+	return o.table.IsRelayDraining(o.id) && (!o.tree.IsReachable() || p.IsOriginStalled())
+}
+
 // HasWithdrawn reports whether a drain has queued the withdrawal of all claims.
 func (t *Table) HasWithdrawn() bool { return t.hasWithdrawn }
 
