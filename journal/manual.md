@@ -35,7 +35,8 @@ So the ratio for video was 1.8 in that trial, and 2.2 in the table.
 
 ## Why each condition exists
 
-These are the conditions of docs/guarantees.md as they stood at a87bc222, with their arguments.
+These are the conditions of docs/guarantees.md as they stood at a87bc222, with their arguments. Condition 3 has since been removed, so each later one has a number that is lower by 1 there.
+A model reviewer checked the last seven again for version 0.5. In today's numbers, 9 holds, 8, 11 and 13 hold in part, and 7, 10 and 12 are not shown to be necessary: K97 to K102 of [the bug outcomes](bug-outcomes.md).
 
 1. **The promises hold at a running relay.** A paused relay can send nothing, so it sends its overdue ends when it resumes, and has 1 s for them. After a pause of 2 s or more
    it first waits for new evidence, before any lease expires: 0.1 ms per publication, and at most 400 ms of that second, or 800 ms behind a long link or on a busy host. That wait is a choice: without it, the real ends would queue behind those of all the live broadcasts.
