@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A finished takeover was repeated, with a false end and the start of a departed publication. | A stream that was under 2 s late counted, and its end of the returned standby looked new. | A takeover ends a name at once only if its stream has caught up with that name's last start. | Two cases of `TestSeveralStreamsOutputEachChangeOnce` |
-| 3 to 9 of 200 names that ended during their publisher's move started again. | A late stream's move had a higher ID than the gate. | After a departure, its run needs a start, not a move. | `TestNameThatEndsDuringAMoveStartsOnlyOnEvidenceFromAfterItsEnd` |
+| 3 to 9 of 200 names that ended during their publisher's move started again. | A late stream's move had a higher ID than the gate. | After a departure or a takeover, that run needs a start, not a move. | `TestNameThatEndsDuringAMoveStartsOnlyOnEvidenceFromAfterItsEnd`, `TestTakeoverDuringAMoveRestartsOnce` |
 | A standby was missing for 4 s if its winner had left while the only followed relay restarted. | The end by `resync` gated every lower ID. | The publication that the relays have instead starts with that end. | A case of `TestChangeOfRelaysOutputsOnlyRealDifferences` |
 
 - **Cost:** If only one relay takes a move for an end, and is lost before it starts the name again, the name returns after 5 s.

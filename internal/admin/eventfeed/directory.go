@@ -192,6 +192,7 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 			d.applyDeparture(event.Name, e, changed, now)
 		} else if event.Cause == events.CauseTakeover && e.live.equals(changed.publication) && e.isFollowedBy(&previous) {
 			d.outputEnd(event.Name, e, changed, now) // The successor's evidence follows this end, but not a later one.
+			e.gate.endedRun = changed.run
 		}
 	}
 	d.reconcileName(event.Name, now)
@@ -204,7 +205,7 @@ func (d *directory) applyDeparture(name string, e *entry, departure claim, now t
 	} else if e.gate == nil {
 		e.gate, d.gatedNames = &gate{setAt: now, reporter: departure.stream, maxID: departure.id}, append(d.gatedNames, gatedName{name, now})
 	}
-	if e.gate.departedRun = departure.run; !slices.Contains(e.gate.departedIDs, departure.id) {
+	if e.gate.endedRun = departure.run; !slices.Contains(e.gate.departedIDs, departure.id) {
 		e.gate.departedIDs = append(e.gate.departedIDs[max(0, len(e.gate.departedIDs)-maxDepartedIDs+1):], departure.id)
 	}
 }

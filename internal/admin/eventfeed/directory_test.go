@@ -224,6 +224,11 @@ func TestNameThatEndsDuringAMoveStartsOnlyOnEvidenceFromAfterItsEnd(t *testing.T
 	require.Equal(t, []string{"end x 100 departure", "wait 1s", "start x 101 publish"}, runScript(append(steps, "start x 101 publish")...))
 }
 
+func TestTakeoverDuringAMoveRestartsOnce(t *testing.T) {
+	require.Equal(t, []string{"end x 100 takeover", "wait 200ms", "start x 102 takeover"},
+		runScript("snapshot x 100", "b: snapshot x 100", "end x 100 takeover", "b: move x 101 move", "wait 200ms", "start x 102 takeover"))
+}
+
 func TestMoveToAnOlderPublicationNeedsAllRelays(t *testing.T) {
 	steps := []string{"snapshot x 100", "b: snapshot x 100", "move x 101 move", "b: move x 101 move", "move x 100 move", "wait 9s"}
 	require.Equal(t, []string{"move x 101 move", "wait 9s"}, runScript(steps...))

@@ -46,8 +46,8 @@ type gate struct {
 	cause       string
 	maxID       uint64
 	departedIDs []uint64
-	// departedRun is that of the latest departure.
-	departedRun publisher.Run
+	// endedRun is that of the latest departure or takeover.
+	endedRun publisher.Run
 }
 
 // hasExpired takes the time up to which a stream is complete.
@@ -64,8 +64,8 @@ func (g *gate) admitsClaim(c *claim) bool {
 		return false
 	case c.stream == g.reporter && !c.receivedAt.Before(g.setAt):
 		return true
-	case g.cause == events.CauseDeparture && (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.departedRun):
-		return false // A publisher that ends a name while it moves ends both publications.
+	case (g.cause == events.CauseDeparture || g.cause == events.CauseTakeover) && (c.cause == events.CauseMove || c.cause == CauseResync) && c.run.Continues(g.endedRun):
+		return false // The end of a publisher that moves applies to both of its publications.
 	case g.cause == events.CauseDeparture && c.cause == events.CauseTakeover && c.stream.completeUntil.Before(g.setAt):
 		return false // The stream has not reached the departure, and the successor may have left before that.
 	}
