@@ -20,15 +20,14 @@ A reference names a report by model testers or a model reviewer, and the number 
 | New, from the family `ranks`: a returning standby passes other standbys; a crashed relay's publication starts after the end of its run; a former standby ends in a short fault | Fixed | `TestStandbyThatReturnsToItsRestartedRelayKeepsItsRank`, `TestRanksThatWereOnceLost`, `TestLostSessionDoesNotStartAfterTheEndOfItsRun`, `TestAnnouncedStandbyOutlastsAFault` |
 | K23 | Not reproduced, but for one seed that is K29 | `second-cut` 240600138 and `lost-end` 300250521 pass with 200 run seeds each. 220250145 has 15 of 17 relays on 0.3, and fails with 1 of 200. |
 | K26 | Fixed, by the renewals during a drain | `TestLeaseRunsFromTheExitOfADrainingRelayAtAnyRoundTripOfThePublisher`. `moq-cli` 0.14.10 with 2.2 s of downtime restarted in 3 of 4 protocol versions on 0.4, and in none now. A downtime beyond the lease still restarts. |
-| K28 | Open, not attempted | `TestPublicationThatIsReplacedUnderTheSameHopIDDoesNotReturn`. An argument that no fix is possible, which nobody has checked: a client that republished just after its listing sends the same bytes, and needs a start within 3 s and then a restart. |
 | K29 | Open, not attempted | `TestRecordedSchedulesOfKnownIssues` |
 | K33 | Open, not attempted | `TestRetransmittedStartReachesTheDrainingRelayFirst`. The move of a slow table to 0.3 has no test. |
-| K88 | Open, not attempted | `TestManyStandbysOfALargeTableDoNotWaitForItsListing` |
+| K88 | Open, not attempted | `TestManyStandbysOfALargeTableDoNotWaitForItsListing`, `TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime` |
 | K89 | Open, not attempted | No test, since it has no trace. |
 | K90 | One cause is fixed; open | `TestOriginRequestsFewestHopsAfterItsPathHasImproved` (13 of 250 run seeds before, 0 of 400); `general-42002537` now passes too. Open: `TestStartAtTheHopLimitIsTimely`. |
 | K91 | Fixed down to the rate of unmixed meshes; the rest is open | `TestStartAfterACutOfALongPathThroughTheReleaseIsRarelyLate`. `short-cut` 2849 and 3288 failed with 79 and 54 of 1,000 run seeds, and now with 6 and 4. The line of 2849 fails with 5 on 0.3 alone, and with 2 on current relays. Open: `TestStartAfterACutOfALongPathThroughTheReleaseIsTimely`. |
 | `general` 77163473 (false end) | Fixed | `TestWaitForTheFirstPingAnswerIsNoOutage`. The reduced schedule failed with 318 of 3,000 run seeds, and now with 0 of 2,000. |
-| `general` 77095815, 77125014 (start of an ended publication) | Fixed; two remainders of the kind are open | `TestTakeoverStartsNoEndedPublicationOfAStoppedOrigin`. 382 and 49 of 1,000 run seeds before, none now. Open if the origin stops in the last 550 ms of the gap: `TestTakeoverStartsNoEndedPublicationOfAnOriginThatHasJustStopped`; or if the client falls silent while its origin pauses briefly: `TestRecordedSchedulesOfKnownIssues/general-85186771`. |
+| `general` 77095815, 77125014 (start of an ended publication) | Fixed; one remainder is open | `TestTakeoverStartsNoEndedPublicationOfAStoppedOrigin`, `TestTakeoverStartsNoEndedPublicationOfAnOriginThatHasJustStopped`. Open if the origin has marked the publication as unconfirmed: `TestRecordedSchedulesOfKnownIssues/general-85186771`, 2 of 3,000 seeds instead of 35. Its recorded pause is 400 ms longer, so that it fails reliably. |
 | `general` 81015647 (new; reappearance) | Fixed | `TestPingThatEndsTheLagOfASlowSessionPassesNoGate` |
 | `second-cut` 70011883 (new; false end with 5 of 600 run seeds) | Fixed | `TestSmallGainFromADetourOutlastsASecondCut`; 0 of 2,000 |
 | `slow-standby` 1857 (new; a publication never starts behind 0.3) | Fixed | `TestProbesLetASlowPublisherOfTheReleaseRecover`; 4 of 1,500 run seeds before, none now |
@@ -47,7 +46,6 @@ A reference names a report by model testers or a model reviewer, and the number 
 | L1 | Fixed, but not confirmed at scale | The cause is that of K9. [Six runs](standbys-at-600-relays.md) had no reappearance, but neither had five of 0.4. |
 | K1 | Fixed | `TestDelayedEndPassesNoGateOfAnyRelay` (strict), `TestStandbyPassesNoGateThatFollowsItsConfirmation`; `k1-delayed-end` passes. Not for a client without echoes that has over 256 names, or whose answers take over 875 ms. |
 | K97 | Open | Fixed where the origin knows another publisher of the name (K1). For an only publisher the same rule would ask every client of a busy relay all the time: `TestDelayedEndPassesNoGateThatAnExpiredLeaseHasSet`. The unbounded 5 s are K8. |
-| K25 | Open | `TestMoQTEchoThatOvertakesAnEndStartsNoName`. No fix tried: until the reset arrives, a client that has ended the name and one that ends it later send the same bytes, and MoQT has no request that is ordered after an end (journal/moqt.md). That may amount to "No fix is possible"; nobody has checked it. |
 | `review` A1 | Fixed | Up to 15 s of lateness: `TestMoveWhoseClaimWaitsBehindABacklogEndsNothing`, `TestMovesWhoseClaimsOutlastTheLeaseEndNothing`. Not for a move to a relay that lacks the previous publication. Beyond 15 s it is open: `TestMoveWhoseClaimOutlastsItsMarkEndsNothing`. |
 | `review` A2 | Fixed | `TestLateRelayEndsNoNameWhosePublisherMovesAfterACrash`: 3,956 false ends before, 0 now |
 | `review` A4 | Fixed | As K9 |
@@ -65,9 +63,7 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K24 | Open | Its main cause is fixed (`TestNameThatEndsInTheFirstOfTwoOutagesAfterALostPingEndsInTime`): 2 instead of 9 late ends in 720 random sessions. Without the timeout of a hold there were no fewer, and 100 of 180 congested sessions had false ends. Expected failure: `TestNameThatEndsInTheFirstOfTwoOutagesEndsInTimeAfterALateAnswer` |
 | The lead of `core` on a reappearance in `Watch` (seed 12) | Open, not attempted | By its description the end was in transit when the standby left |
 | `late fixes`, a fallback of 0.3 (regression of 3952fe24) | Fixed | `TestPublisherMovesToAPlainRelayOnlyAfterALastingIsolation`; `short-peer-cut` and `short-uplink-cut` pass (one run each) |
-| `late fixes`, `uplink-rate-drop` | No fix is possible (argument not checked by anyone else) | A client that crashes once its packets have filled the 5 s buffer gives the same input as a live one for 5 s: journal/bugs/lost-end-during-a-downlink-cut.md. |
 | `late fixes`, `successor-after-crash` (regression of c5bea9be) | Fixed | `TestSuccessorStartsInTimeInAWatchThatFailsOver`; the case passes (first frame after 3.3 s instead of 6.3 s; 0.4: 3.0 s), and `k27-shared-relay-restart` still does. The hold remains if `Watch` returns to the same address, so also behind a load balancer. |
-| K88 | Open, not attempted | `TestManyGatedNamesOfAPlainPublisherOnASlowUplinkStartInTime` (expected failure) |
 
 A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-600-relays.md), are new and open, without a test.
 [A late foreign successor](bugs/foreign-successor-is-late-after-the-gap.md) is fixed.
@@ -90,14 +86,12 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `frames` 4 (restart) | Fixed | `TestSlowHandlerFinishesAnOrderedLogBeforeItsSuccessor`, `TestOrderedSuccessorOfAnUnorderedLogSkipsNothing`; `ordered-slow-consumer-restart` passes |
 | `frames` 9 | Fixed | `TestSlowUplinkLosesNoneOfManySmallGroups`; `slow-uplink-small-groups` passes |
 | `history` 6 | Fixed | `TestLateObjectsOfALivePublisherFollowATakeover`, `TestLogThatIsMutedBeforeItsHeadIsKnownPassesItsRest`, `TestLogThatIsAnnouncedAgainBeforeACompletionPassesItsRest`; `late-frames-after-takeover` passes. |
-| K46 (first half) | Open in part | The tests of `history` 6 fix a stalled log. A known backlog that takes over 5 s is still cut off with an error: `TestSlowBacklogOfAReplacedLogIsPassedWhole`, and 1 or 2 of 2,640 calls of the last soak. Further turns would delay a live successor without limit. |
 | `history` 9, K46 (second half) | Fixed | `TestPublicationWhosePublisherHasLeftNeedsNoFurtherAnswer`; `false-delivery-unknown` passes. A publication that never answered still gives `unknown`, even if it had no frames: 4 of 3,178 calls of a soak with many takeovers. |
 | `frames` 3 | Fixed | `TestSlowViewerSkipsGroupsThatASmallCacheHasEvicted`; `slow-viewer-high-bitrate` and `slow-viewer-full-cache` pass |
 | `frames` 6 | Fixed | `TestSlowViewerOfAnOrderedTrackDelaysNoOther`; `slow-viewer-delays-others` passes (0.8 s; the uplink still carries 188 MB for 150) |
 | `frames` 13 | Fixed | `TestStartGroupAppliesToTheLogAfterAStoppedOne`; `start-group-after-stopped-log` passes |
 | `history` 7 | Fixed | `TestFailbackRepeatsAnOpenGroupThatTheViewerNoLongerCaches`; `failback-within-group` passes |
 | K53, beyond one network delay | Open in part | Fixed for an outage downstream of the origin: `TestViewerGetsNoLogWhoseEndAnOutageHasDelayedUntilAfterItsCall`. In the last soak, two viewers still got a track that was completed 0.55 s before their calls while its publisher was reconnecting. That was not traced, and has no test. |
-| K53, within one network delay | No fix is possible (argument not yet checked by anyone else) | A query leaves at the call, at 0, and its answer arrives at 100 ms with an end of age 50 ms. With 10 ms out and 90 ms back the track ended 40 ms before the call; with 90 and 10 it ended 40 ms after. The viewer's input is the same, and ignoring the second would lose due frames. |
 | K57 | Fixed | `TestRequestsThatReplaceEachOtherDoNotKeepAnUnconfirmedLocationAlive`; seed 602200092 passes |
 | `clients` 4 | Fixed | `TestSubscribeInAWatchHandlerNoticesAnEndThatTheHandlerDelays` |
 | `clients` 7 | Fixed by passing code 6 on at once | `lifted-block-resumes-ended-name` passes. The lead on a block at a transit relay was not rerun. |
@@ -106,7 +100,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | A busy loop between two loops of a relay | Fixed | `TestQueryForAnAssumedHeadIsRepeatedOnlyAfterADelay` |
 | New | Open | `TestLateAnswerAfterThePublishersExitFindsItsStart`: a needless `unknown` |
 | `frames` 2 | Fixed | `TestPublisherStaysWhileAViewerFetchesWhatTheOriginHasEvicted`, `TestOriginKeepsAnAcknowledgedLogWhileItIsBeingRead` (one and two loops), `TestSchedulesWithEvictionsConfirmNoLostObject`; `publish-exceeds-origin-cache`, `shutdown-with-full-cache` |
-| `frames` 2, siblings | Fixed for expired groups, and for a start that both sides have evicted; open for a late first request | `TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups`, `TestRecordedSchedulesWithEvictions`; `long-ordered-track` and `slow-viewer-fails-publish` still pass. Open: `TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing` |
+| `frames` 2, siblings | Fixed for expired groups, for a start that both sides have evicted, and for a first request within 1 s; open for a later one | `TestPublisherOfAnOrderedLogStaysUntilNoViewerCanNeedItsExpiredGroups`, `TestRecordedSchedulesWithEvictions`; `long-ordered-track` and `slow-viewer-fails-publish` still pass. `TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing`, `TestRerouteBetweenTwoRefetchesKeepsThePublisher`. Open: `TestOriginWithATrimmedLogAwaitsAFirstRequest` |
 | `frames` 4, eviction | Fixed | `TestStalledConsumerOfAnOrderedLogLosesNothingAndDelaysNoPublisher`; `ordered-stalled-consumer` |
 | `frames` 5 | Fixed | `TestLastFramesOfANameThatEndsInAnOutageReachItsOrigin`; `unpublish-during-outage`. Not if the origin never returns: see `clients` 3. |
 | `frames` 7, `history` 5 | Fixed | `TestOrderOfALogCrossesADeliveryReport`; `ordered-lines-through-0.3`, `ordered-track-old-relay`. It needs a current publisher. |
@@ -118,19 +112,16 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `history` 4 | Fixed | `TestFormerOriginFindsAMovedLogBehindAnAdapter`; `resumption-stalls-old-relay` |
 | `history` 10, false error; K47 | Fixed | `TestFailbackRevokesTheErrorOfARetainedLog`; `standby-shutdown-false-error`. It needs a current origin. |
 | `history` 10, false success | Fixed for Go viewers on routes without an adapter; the rest is open | `TestViewerThatHasNotFollowedATakeoverDoesNotHideIt`, `TestFailedRouteDoesNotHideATakeover`, and a check in each media schedule (297 of 5,600 failed before); `takeover-shutdown-succeeds` and `standby-shutdown-false-error` pass. One soak with many takeovers: 1 report in 620 calls, whose viewer had returned and was then cancelled (49 in 1,401 before). Open: see the known issues. |
-| `notice fixes` 4 | Fixed | `TestManyViewersOfOneClientRevokeNoNoticeOfAnother`; `failback nnnnn VIEWERS=40 VARIANT=cutlong` (and 300) now gives `ErrFramesMissing`. Over 256 clients stays open. |
+| `notice fixes` 4 | Fixed | `TestManyViewersOfOneClientRevokeNoNoticeOfAnother`; `failback nnnnn VIEWERS=40 VARIANT=cutlong` (and 300) now gives `ErrFramesMissing`. |
 | `notice fixes` 1 | Fixed, but for a viewer that crashes | `TestViewerThatLeavesDuringATakeoverDoesNotFailTheWriterAfterAFailback`; `failback nnnnn VARIANT=leave` gives nil. |
 | `notice fixes` 2 | Open: kept as a cost | Known issue; journal/bugs/confirmation-of-expired-ordered-groups.md |
 | `notice fixes` 3 | Open | `TestLateFailbackBehindThePreviousReleaseLosesNoFrame`. A longer production cured takeovers of 3.5 and 6 s, but lost 99 frames instead of 19 at 10 s. |
-| `speed fixes`: a draining origin exits before the last frame has passed a relay of 0.3 | Open, not attempted | 2 of 3 runs on real processes, and 3 of 3 at cd6d6e41. `Shutdown` is nil, and the viewer gets `ErrDeliveryUnknown`. No expected-failure test yet. |
-| `speed fixes`, `second-takeover` (probably a regression) | Open, not attempted | [The record](bugs/late-standby-after-two-takeovers.md). No expected-failure test yet. |
 | `history`, lead on `Unpublish` in a drain | Open | Reproduced, with its cause: `TestDrainingOriginDoesNotWaitForAViewerThatHasChangedItsRoute`; bugs/false-unknown-at-a-draining-origin.md |
 | `frames`, leads on SUBSCRIBE_DROP and on names of 6 ms | Open, not attempted | Not run |
 | K36 | Fixed in part | `TestPeerOfThePreviousReleaseGetsTheFirstGroupOfALogThatHasJustBegun`, `TestStallOfAPeerOfThePreviousReleaseAtATakeoverLosesNoFrame`. Silent losses: 25 of 40,000 schedules before, 3 of 50,000 new ones after, one of which was then fixed. Both ends of a simulated link are the current adapter, so the start behind a real relay of 0.3 that already has the log stays open. |
 | New, from the simulation | Fixed | A start without a result (a hang), an erased refusal and skips in an ordered log after a late failback (silent losses), and a log that resumed without a start: `TestRecordedSchedulesOnDeliveryReports`, `TestRecordedSchedulesOfSubscribeCallsOnDeliveryReports`, `TestRecordedSchedulesOfSubscribeCalls` |
 | K43, K44 | Open, not attempted | The cause of K44 is in the origin of 0.3. Neither has an expected-failure test. |
 | K49 | Open, not attempted | The ID that shows a tail behind 0.3 still has 20 bits. Only the reuse of IDs is fixed. No expected-failure test. |
-| L7 | Open, not attempted | By reading, no SUBSCRIBE_DROP is sent to an unbounded moq-lite-04 subscription, on purpose: its JavaScript clients stop reading after one. The track ends with code 26 instead of FIN. No expected-failure test. |
 | L8 | Not reproduced | Two relays, a Go publisher and a Go viewer, 300,000 groups in 300 s of virtual time: the heap grew by 3.3 MB from 20 to 40 s, and by 0.6 bytes per group after that. |
 | `clients` 1, `core` 3 | Fixed | `TestClientLeavesARelayThatBecomesIsolated`; `relay-becomes-isolated`, `restart-leaves-client-isolated`, `client-stays-at-isolated-relay`. Not for one host name with several addresses. |
 | `clients` 3 | Open | `TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback`. Moving first could start a name again after its end; not built: bugs/shutdown-after-a-crash-of-the-origin.md. |
@@ -188,7 +179,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | --- | --- | --- |
 | `protocols` 1 | Fixed | `TestFetchFromAStoppedMoQTTrackReachesThePublisher`; `stopped-track-subscription` and `stopped-track-fetch` pass |
 | `protocols` 2 | Fixed | `TestMoQTSubscriptionContinuesInAFurtherLogUnlessThatDiffers`; `foreign-failover-moqt-viewer` and `join-at-stop` pass |
-| `protocols` 3 | Fixed, but for two variants in the known issues, in which a MoQT viewer now misses the error that it got before | `TestMovesOfAMoQTPublisherLoseNoObjectSilently` and internal/relay/moqt_move_test.go; the four `move-*` cases pass. [Entry](bugs/moqt-move-spliced-by-arrival.md) |
+| `protocols` 3 | Fixed, but for a subgroup that lags by over 2.5 s | `TestMovesOfAMoQTPublisherLoseNoObjectSilently` and internal/relay/moqt_move_test.go; the four `move-*` cases pass. [Entry](bugs/moqt-move-spliced-by-arrival.md) |
 | `protocols` 4 | Fixed | `TestMoQTObjectThatReopensItsGroupReachesALiteViewer`, `TestMoQTObjectAfterTheFINOfItsGroupIsReportedToALiteViewer`; `late-subgroup` passes |
 | `protocols` 5 | Fixed | `TestMoveOfAPublisherContinuesItsSubscriptions`; `fetch-after-move` and `hls-video-after-move` pass |
 | `protocols` 7 | Fixed | For 05 and 06: `TestFrameThatHasLostItsTimestampGetsTheRelaysTime`; `timestamps-after-failover` passes |
@@ -227,7 +218,6 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | --- | --- | --- |
 | L3, K7 (false ends of 1,000 relays) | Fixed | A starved event loop changes its processor. `production-1000` had no false end, stale name or reappearance with four new seeds, two each on `tiered` and `regional`; 3.4 to 10.1 million starts were late. `TestLoopIsStarvedOnlyWhileItIsOverdueAndWaitsForAProcessor`; [the runs](processor-migration.md). `dense` was not run, and stays open. |
 | K2, `review` A3 | Open, much rarer | A late relay holds the starts of a contested backlog. Three new seeds pass on 32 idle cores, where 175739a4 had 381,150 and 1,982 false ends. A first run on untouched memory had 1,374, and one on a slower machine 2,721. `TestLateClaimOfABacklogEndsNoName`; expected failure `TestNameThatStartsBeforeItsBacklogShowsRestartsInTime`; [the entry](held-starts.md). |
-| New: one slow link holds all starts (a regression of that hold) | Open, not attempted | [The runs](held-starts.md#one-slow-link-holds-all-starts); `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin` |
 | L4, K14 | Not reproduced (false ends); stale names open | `uneven-storm --cpu-load 64` on 32 cores: no false end in five runs, nor in two of 175739a4. One run had 75 stale names, probably by a stall of the lab's observers, and one name that restarted twice; neither is traced. [The runs](processor-migration.md#results). |
 | K82; false ends in the cold table with 2 million subscriptions | One cause fixed in the lab; open beside a host that loses over a third of its CPU time | On 16 hosts `uneven-storm` still had 51,080 and 415,284 false ends in its cold table (late takeovers; publishers marked silent at starved origins), and 1 and 6 lost frames; [the runs](lab-production-scale.md#after-the-fixes-for-false-ends). The lab dated publishers before it dialed them. 30 relays: 3,908 false ends, then 0. `TestPreloadIssuesDedicatedPublishersAtTheRateOfItsDials`; [the entry](bugs/lab-dates-publishers-before-their-dial.md). A model reviewer who had not written that change found the lab as strict. |
 | Late standby after two takeovers | Fixed | `TestTakeoverDoesNotHideTheStartOfAStandbyAtItsTimeout`; the tester's script was not kept. |
@@ -240,7 +230,6 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `review` C: datagrams before timers | Fixed | `TestStarvedLoopStopsReadingAtItsSecondStall`. Input still precedes timers for up to two turns on a processor, since it holds the stamps. |
 | `review` C: `SetGCPercent` under the mutex | Changed | It runs in a goroutine. No test shows the wait. |
 | New: `relaymesh events` restarts an ended name beside a starved relay | Fixed | `TestHeartbeatOfAStarvedRelayPrecedesTheChangesThatItOvertakes`, `TestSnapshotWaitsForTheTableAndForOverdueEnds`; none in two soaks with 300 busy loops |
-| K3 (starved soak) | No fix is possible below the stated share (argument unchecked) | [The shares](ends-on-a-saturated-host.md#the-share-that-a-relay-needs): no stale name from 1.3% of a core, 48 to 104 at 0.3%, where a relay runs every 1.2 s. |
 | K5 | Not reproduced | No reappearance at a relay or `Watch` in 9 starved soaks of 80 s |
 | L6 (`k3-resume-stale`) | Open, near a physical bound | 3 of 10 runs pass. The ends take 7 to 10 ms of CPU time, and the relay gets two turns of at most 4 ms. No expected-failure test of its own. |
 | K15 | Open, near a physical bound | `TestStarvedRelayEndsManyNamesInTime` passes 4 of 6. 20,000 ends need 1.3 to 2 s at that share, and a lease with its lead leaves 1.2 s. |
@@ -263,21 +252,18 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `limits`, lead: requests for unknown logs | Fixed | `TestCredentialNamesALimitedNumberOfUnknownLogsPerTrack`; [entry](bugs/unknown-logs-and-offers.md) |
 | `limits`, lead: `enforceMemoryLimit` is quadratic | Fixed | One pass over sorted tenants; `TestRecordsThatAReaderAwaitsEvictNoOtherTenants` tests the new rule, not its cost |
 | `limits`, lead: a plain publisher's newest group (O14) | Open | `TestLateViewerGetsTheEvictedNewestGroupOfALivePlainTrack`. moq-lite-04 has no FETCH, and a second SUBSCRIBE may start another producer. Not tried. Another tenant's load no longer evicts a tenant below its share. |
-| New: a publisher with many large frames restarts its names in a loop | Fixed, but for MoQT | `TestLargeFramesWaitForMemoryAndSpareAnotherTenant`; [entry](bugs/fast-publisher-restarts-in-a-loop.md) |
+| New: a publisher with many large frames restarts its names in a loop | Fixed | `TestLargeFramesWaitForMemoryAndSpareAnotherTenant`; [entry](bugs/fast-publisher-restarts-in-a-loop.md) |
 | `limits` 6, 7, 10, 11; two drains within a lease | Fixed | [The entry](bugs/limits-refuse-established-names.md) has the tests. The four cases and `two-moves-with-a-standby` pass. |
 | New: refused names displace accepted ones in a move | Fixed | `TestRefusedNamesDisplaceNoAcceptedOneInAMove`; `refused-names` passes |
 | New: a drain fails `Watch` calls within their limit | Fixed | `TestWatchCallsAtTheirLimitSurviveAMove` |
 | New: blocked `Watch` handlers stop a client | Fixed for 30 handlers | `TestBlockedWatchHandlersDelayNoOtherWatch`; `stalled-watch` passes |
 | New: `Watch` has a reappearance at a drain, and a restart by a returning standby | Fixed | Two tests in client/lease_test.go; `watch-reappearance-at-a-drain` and `watch-restart-of-a-returning-standby` pass |
-| New: `Shutdown` fails for a crashed relay's subscription | Open | `TestShutdownSucceedsAfterAViewerHasLeftItsCrashedRelay`; [the option that was rejected](bugs/shutdown-fails-for-a-crashed-relay.md) |
 | New: `events` ends live names behind a backlog | Fixed | `TestSeveralStreamsOutputEachChangeOnce`; `events-during-drains` passes 4 of 4 |
 | New: `events` is late for 200,000 ends | Open, 3 s late instead of 10 | [The runs](bugs/events-behind-a-backlog.md) |
 | New: a failed reload hides a reverted source; a rollback forgets an upgrade; a pipe blocks reloads; lists of routes exhaust memory | Fixed | A test each: [source](bugs/failed-reload-hides-a-reverted-source.md), [rollback](bugs/rollback-forgets-a-continued-upgrade.md), [pipe](bugs/access-log-pipe-blocks-reloads.md), [routes](bugs/route-list-exhausts-memory.md) |
 | New: above the client's cache, a drain loses frames while `Shutdown` is nil | `Shutdown` now fails; the loss remains | `TestWriterFailsIfItsNextOriginRequestsWhatALimitHasEvicted`; [entry](bugs/move-loses-evicted-frames.md) |
 | New: `Shutdown` fails needlessly above the announce rate | Fixed, but for limits below about 70 a second | `TestShutdownSucceedsAboveTheAnnounceRate`; [entry](bugs/offer-waits-behind-binding-requests.md) |
 | New: a failback hides a viewer of 0.4 that has not returned | Open | `TestFailbackDoesNotHideAViewerOfAnEarlierVersionThatHasNotReturned`; [entry](bugs/failback-hides-an-earlier-viewer.md) |
-| New: a withdrawal misses a writer that has moved | Open, not attempted | `TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover`; [entry](bugs/withdrawal-goes-to-a-drained-origin.md) |
-| New: a MoQT publisher with many large objects is closed | Open, not attempted | `TestMoQTPublisherKeepsItsSessionWithLargeIncompleteObjects`; [entry](bugs/moqt-publisher-closed-for-large-objects.md) |
 | New: one tenant takes all capacity for new subscriptions | Open, not attempted | `TestOneTenantsSubscriptionsLeaveCapacityForAnothers`; [entry](bugs/one-tenant-takes-all-subscriptions.md) |
 
 ### Herds and rollouts
@@ -299,10 +285,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | Lead: Go watchers' ends during drains of 200,000 names | Not reproduced | `events-during-drains` after these fixes, 2 runs |
 | Lead: 458,533 starts in `events` | Not reproduced | One run of `events-during-storm` (one storm; the lead had two): each name started and ended once. That case still fails on its timing: 91,716 names were live 6 s after the crash, none after 8 s. |
 | `drain-during-churn` | Open | 1 false end of 0.17 s in the last run (546 and 6,220 before the last fixes); starts up to 15.6 s late, and drains of about 28 s. No test |
-| New: the crash of an origin with 100,000 names ends half of them; `neighbor-restarts` | Open | The drain of such a publisher is fixed. Neither is traced, and neither has a test. |
 | New: regressions of these fixes. A `Watch` whose next relay crashed held the draining one, and a distant publisher's windows outlasted its lease. | Fixed | `next-relay-crashes` and `long-round-trip` pass |
-| New: a herd fails over more slowly (a regression of the turns by credential) | Open after one attempt | [The runs](bugs/herd-fails-over-slowly.md); no test |
-| New: a prolonged drain refuses peer links | Open, not attempted | Its one known trigger is fixed. No test |
 
 ### Borders
 
@@ -313,12 +296,11 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `versions` 5 | Fixed | The two cases `hop limit` of that test; `hop-limit-behind-moq-relay` passes. [Entry](bugs/hop-limit-behind-an-external-relay.md) |
 | `versions` 6 | Fixed | `TestStandbyAtABorderWithoutTransitStartsBehindAnExternalRelay`, `TestBorderWithoutTransitAnnouncesAndServesItsStandby`; `standby-at-no-transit-border` passes. [Entry](bugs/standby-at-a-border-without-transit.md) |
 | `versions`, lead of untraced false ends | Fixed, for the one that was repeated | `TestTableQueryAwaitsItsLastNameAlthoughAnotherHasAQueryOfItsOwn`. `random-faults` with 4 external relays had 5 false ends before and none after (one run each). [Entry](bugs/table-query-closes-before-its-last-name.md) |
-| `versions`, lead of a v1 relay under a listed name | Open | `TestRelayOfV1ReplacesAnExternalRelayUnderItsName`. Nothing was tried. docs/external-relays.md says to remove the name first. |
 | The late foreign successor | Fixed | `TestForeignSuccessorStartsInTimeOnALongPath` is an ordinary test again: 2.7 s instead of 5.1 s. |
 | K20, behind two external relays | Mostly fixed | `TestRefusalByAFurtherExternalRelayDoesNotProlongAVanishedPublisher`, `TestProbeThatReachesAnotherPublisherDoesNotProlongAVanishedOne`. 3 of 50,000 schedules remain, with faults of the external relays. [Entry](bugs/probe-answered-by-another.md) |
 | K20, a busy `moq-relay` | Open | `TestVanishedPublisherEndsInTimeAtAnExternalRelayThatExceedsItsIdleTimeout`. Not tried: it needs permanent probes, which `moq-relay` logs. |
 | K32 | Open | `TestRecordedSchedulesOfKnownIssues/foreign-generations-11120`. Its late gap (`foreign-restart-11577`) is fixed. |
-| K19, K37, K87 | Open | Their expected failures are unchanged. Nothing was tried. |
+| K19, K87 | Open | Their expected failures are unchanged. Nothing was tried. |
 | K109, the family `external` | Fixed in part | It judges false ends and missing names unless the last 8 s have two faults. [Entry](border-announcements.md). A model reviewer found that this window excuses more than the manual promises, so its cases are known issues. |
 
 ### The others
@@ -329,7 +311,102 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `review` C: bulk work and media precede urgent output; forced collections | Fixed | `TestUrgentOutputPrecedesABacklogInEverySecondRound`, `TestUrgentOutputLeavesBeforeALaterHandlerRuns`, `TestStarvedRelayReleasesMemoryOnlyAfterItsRecovery` |
 | `review` C: the mutex | Open, not attempted | No expected-failure test yet |
 | New: a round of bulk work delays the ends of a partition | Fixed | `TestRoundsAreShortBeforeAPartitionExpires`, `TestBulkWorkBeforeAPartitionExpiresDelaysNoEnd` |
-| K4, K21, K22, K34, K38 to K42, K48, K50 to K52, K54, K56, K58 to K61, K64, K79 to K81, K83, K85, K96, K98, K100 to K108 | Open, not attempted | No expected-failure test yet |
+| K4, K64, K85, K96 | Open, not attempted | Their runs were not repeated. |
+| K22, K48, K54 | Not reproduced | Their records no longer exist. [The last soaks](final-check.md) check the same promises. |
+| K34 | Not reproduced | As #139 |
+| K42 | Not reproduced | Five rollouts of 600 relays, one of them from 0.3 and one with its rollback, lost and repeated no frame. |
+| K56 | Open, not attempted | No trigger is known, so it has no test. |
+| K58 | Open, not attempted | No test. Chromium was not run with many connections. |
+| K79 | Open, a missing feature | It stays refused: `TestLite07RefusesWhatTheMeshLacks` |
+| K81 | Open, not attempted | No container or pod was run. |
+| K83 | Open, reproduced, no fix attempted | [The runs](final-check.md#at-600-relays) |
+| K21 | Open, reproduced, no fix attempted | 2 of 135 sessions with echoes and 3 of 135 without (seeds 61 to 63); `TestPublisherWhoseFramesExceedItsUplinkKeepsItsNames`, intermittent |
+| K59 | Open, not run at its size | One run with 18,750 connections (`--cores 3`, on 8 cores) finished in 49 s without a failed dial or a restart. 50,000 were not run. No test. |
+| K60 | Open, reproduced, no fix attempted | `TestClientOfAnUnansweringAddressOpensFewSourcePorts`: 140 ports in 25 s. They are the probes, one per 150 ms, that find a live backend or a restarted relay within a lease. |
+| K40 | Fixed for congestion of up to 10 s | `TestEarlierGroupIsFetchedAfterCongestionHasDelayedSubscribeOK` (a scripted host; not run with real congestion) |
+| K41 | Fixed earlier, by 5f36b429 | `TestLateViewerOfAGroupThatExceedsTheCacheRestartsNoTrack` has the 200,000 frames, and fails if its condition is removed. |
+| K50, the close | Fixed, like K38 | With a stream count it was already an error. Without one, an overtaken group now is too: `TestMoQTTrackDoesNotEndCleanlyAfterALoss`. Unsent bytes cannot be recovered. |
+| K50, the evicted group | Open, not attempted | The FETCH states it as unknown, so it is not silent. Its indices are the order of arrival, which a FETCH does not repeat. `TestEvictedMoQTGroupWithSubgroupsIsFetchedAgain` |
+| K51 | Open, a foreign defect; no relay is told of those names | [The entry](bugs/js-client-omits-announcements.md). Not run again. |
+| K52 | Open, not attempted | No test. The player was not run. |
+| K61 | Open, a foreign defect; reproduced | `moq fetch` 0.14.10 without `--group` failed in 10 of 10 runs. That the client cancels its own subscription, and hangs at `moq-relay` too, rests on the earlier run. |
+| K80 | Open, a missing feature, which stays refused by the design | NOT_SUPPORTED |
+| L7 | Open, not attempted; confirmed that no SUBSCRIBE_DROP is sent | `TestUnboundedSubscriptionIsToldOfALostGroupBeforeItsEnd`. The track ends with code 26. The JavaScript clients stop reading after a SUBSCRIBE_DROP. |
+| K39 | Fixed for an outage of the border's link; otherwise open | `TestForeignEndIsAnErrorOnlyIfItCutsABacklog`, `TestGroupsThatAnExternalRelayDiscardsAtAnEndDuringACutAreReported`. An outage before the border's neighbor leaves no trace, and gives `unverified`. [Entry](bugs/end-during-a-cut-behind-an-external-relay.md) |
+| K37 | Open | Three options were checked against the source of `moq-relay`, and none was built. [Entry](bugs/foreign-restart-mixes-frames.md) |
+| K46 (first half) | Fixed | The tests of `history` 6, and `TestSlowBacklogOfAReplacedLogIsPassedWhole`; [entry](bugs/slow-backlog-of-a-replaced-log.md) |
+
+### Conditions and arguments
+
+A model reviewer that wrote none of the code judged these. No fix is possible if two histories give the same input, and the product gives the answer that ranks first.
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| K3 | Open | A model reviewer rejected the argument. A timely end ranks above a false one, so a relay that is scheduled every 1.2 s has a right answer: to expire earlier. It leaves [48 to 104 names stale](ends-on-a-saturated-host.md#the-share-that-a-relay-needs), and its lead is capped at 750 ms. The 2 to 4% of a core include media, so they are no bound for leases alone. The recorded schedule, `severe-overload` 28, passes now. No expected-failure test of the soak. |
+| K25 | Open | `TestMoQTEchoThatOvertakesAnEndStartsNoName`. Two model reviewers rejected the argument: no reappearance ranks above a timely start, and the relay chooses the start. A listing or TRACK_STATUS would tell the histories apart for a client that answers from its application's state. Neither was tried. |
+| K28 | Open; one attempt before 0.4, none since | `TestPublicationThatIsReplacedUnderTheSameHopIDDoesNotReturn`. A model reviewer rejected the argument: both histories allow one answer, a single start once the announce stream has caught up, and 06a01a73 [passed this test](publisher-moves.md#what-stays-open) by discarding that stream. |
+| K53, within one round trip | No fix is possible (a model reviewer checked and completed the argument) | A query leaves at the call, at 0. Its answer arrives at 100 ms, for a track that began 80 ms and ended 50 ms before the answer left. With 10 ms out and 90 ms back, the track ended 40 ms before the call and must be ignored. With 90 and 10, it began 10 ms after the call and is due whole. The input is the same, and wall clocks may be wrong. The case of a reconnecting publisher stays open. |
+| `late fixes`, `uplink-rate-drop` | No fix is possible for a queue of 5 s or more (a model reviewer checked the argument); otherwise open | A client that crashes once its packets have filled the buffer gives the same input as a live one for 5 s, and the timely end ranks first: [the entry](bugs/lost-end-during-a-downlink-cut.md). That covers neither the length of the absence (7 s or more), nor the added false ends at 12 and 32 kbit/s, whose queues were 0.1 to 8 s. Those have no expected-failure test. |
+| K38, and the close of K50 | Fixed if any byte of a lost group or of a later one has arrived. Otherwise the loss cannot be detected (a model reviewer checked [the two histories](bugs/close-discards-last-groups.md)), and the nil result is open. | `TestCloseAfterFINIsALossIfAGroupIsOutstanding`. The invariant of results decides for an error in both histories. The default is nil with `unverified`, which programs written for 0.4 rely on. No expected-failure test. |
+| K98 (condition 8) | No fix is possible for the first two sentences (a model reviewer checked the argument); the third is open | Until it answers, a client whose end was lost sends the same bytes as one that has the name, and no reappearance ranks first. One that lists an ended name sends the same bytes as one that has it. Closing a client that serves one announce request is a choice, which also ends its other names: the ordinary test `TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage` asserts it. |
+| K100 | Open, not attempted | Still in the guarantees, and now also for an overloaded relay. The bound is that of 400,000 ends, and the rule applies to a single name. The ordinary test `TestHubOnASharedHostEndsASilentPublisherEarly` asserts it. |
+| K101 (condition 13) | No fix is possible without a viewer (a model reviewer checked the argument); otherwise open | A reconnection and a new process with the same credential and hop ID send [the same bytes](publisher-moves.md#what-stays-open), and the name has a live publisher in both. With a viewer only the first frame of one group is compared, so later frames could tell them apart. Not attempted. |
+| K102, condition 9 | No fix is possible (a model reviewer checked the argument) | While TCP delivers nothing for a lease, a live and a crashed client give the same input, and the timely end ranks first. |
+| K102, condition 11 | No fix is possible where three times the path's delay and the publisher's round trip exceed 3 s (a model reviewer checked the argument); otherwise open | The end crosses the path once, and without synchronized clocks only a round trip proves that evidence is later. The wait for the next ping, of up to 250 ms, is no bound. |
+| K102, conditions 10 and 12 | Open, not attempted | The argument of 10 needs a standby to start as soon as a new process appears, but the previous live set now keeps its lease. The five round trips of 12 are a cost of this implementation. No expected-failure test. |
+| K103 | Open, not attempted | Versions 0.1 and 0.2 are still dropped, and the exemption of own defects now includes 0.4. No expected-failure test. |
+| K104 | Open in part, not attempted | The limit of 250 publishers has left the manual. The late takeover (K2) and the 10 s longer pause of frames remain, without an argument. |
+| K105 | Open, not attempted | All four remain in docs/external-relays.md, without an argument. The 1.5 s follow from the recommended idle timeout. No expected-failure test. |
+| K106 | No fix is possible (a model reviewer checked the argument) | A crashed publisher and one behind a partition give the same input for any time, and each `Subscribe` must have a result in bounded time. |
+| K107 | Open, not attempted | Still in the manual, and now also for a slow backlog. It is a choice: discarding the late frames with an error would keep the order. No expected-failure test. |
+| K108, ends after 4.3 s | No fix is possible (a model reviewer checked the argument) | Until a publisher returns, the restarted relay has the same input as if it never would. An earlier end would be a false end of a move, and 4.3 s keep the promise. |
+| K108, close code and drain | Open, not attempted | Both remain. The first avoids a crash of Chromium, and the 28 s now also apply to a single moving Go client. No expected-failure test. |
+
+### The last reports
+
+Three model testers examined 22a92d4b, and two more the fixes that followed.
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| `operator` (last): a reload opens the admin server; a drain ignores the source; an obsolete token delays a rotation; a reload damages a record in a pipe | Fixed | A test each: [admin](bugs/reload-opens-the-admin-server.md), [source](bugs/draining-relay-ignores-its-source.md), [key](bugs/obsolete-token-delays-a-rotation.md), [pipe](bugs/reload-repeats-a-record-in-a-pipe.md). The four cases pass. |
+| `operator` (last): a drain strands clients | Fixed for current Go clients | [Entry](bugs/drain-names-a-relay-that-refuses.md); both cases pass |
+| `operator` (last): a rollback reports a false success, or misses a region; a rollout ignores a failed source | Fixed | [Entry](bugs/rollback-forgets-a-continued-upgrade.md), [entry](bugs/rollout-ignores-sources-and-lost-regions.md); the four cases pass |
+| `operator` (last): a rollback of a fleet that is down | Open, not attempted | `TestRollbackRestoresAFleetThatIsDown` |
+| `operator` (last): a denied publisher restarts at each fallback | Open, not attempted | Each start is a live publication at a relay that has yet to read the source. |
+| `clients` (last): seven faults of the merge in `events`, all regressions against 0.4 | Fixed | [Entry](bugs/merged-streams-undo-changes.md) |
+| `clients` (last): a takeover at a followed relay that is cut off | Open, not attempted | `TestTakeoverAtARelayThatIsCutOffRestartsNothing` |
+| `record` (last): a delayed clock reading ends all names of a `Watch` | Fixed | [Entry](bugs/delayed-clock-reading-ends-all-names.md); the case passes 3 of 3 |
+| A session within its limit is closed for a later one | Fixed | `TestSessionWithinTheLimitDoesNotBecomeExcess` |
+| A moq-lite subscription stays open if its publisher leaves within 3 s after a move, or between two logs (a model tester) | Fixed | Open subscriptions 23 of 160 before, 0 of 160 after. `TestSubscriptionOfEachVersionEndsWhenItsPublisherLeavesDuringAMove`, `TestSubscriptionEndsWhenItsPublisherLeavesBetweenTwoLogs`; journal/bugs/end-during-a-move.md |
+| Seed 7006639 of `external` reports `protocol` | A defect of the simulation's check, fixed; the relay was correct | `TestRelayThatResumesAfterALongBlockOfItsAnnounceStreamLinksAgain`; journal/bugs/stall-during-a-pause.md |
+| `record` (last): late answer behind 0.3, silent loss | Fixed | `TestLateAnswerForAPartialLogStartsAtTheGroupThatWasNewestAtTheCall`; the case passes 2 of 2; [entry](bugs/late-answer-behind-0.3.md) |
+| `record` (last): move before the acceptance | Fixed | `TestLogAnswersForAPublicationThatItsPublisherHasLeftWithoutLearningOfIt`; the case passes with a cut and with a kill; [entry](bugs/move-before-the-binding.md) |
+| `clients` (last): an isolated origin acknowledges | Open; no fix built | `TestOriginThatIsCutOffConfirmsNoLostObject`; [entry](bugs/isolated-origin-acknowledges.md) |
+| `clients` (last): a crashed viewer delays `Shutdown` | Open; no fix built | `TestCrashedViewerOfATrimmedLogDelaysNoPublisher`; [entry](bugs/crashed-viewer-delays-shutdown.md) |
+| `Shutdown` after a crash of a viewer's relay | Open. A fix (cae9cf91) was undone, because it gave a false success after a cut and a drain. | `TestShutdownSucceedsAfterAViewerHasLeftItsCrashedRelay`, `TestOrderedLogIsConfirmedLongAfterAViewerHasLeftItsCrashedRelay`; [entry](bugs/shutdown-fails-for-a-crashed-relay.md) |
+| Two relays keep a log of disputed location (simulation) | Open; nothing tried | `TestRelaysForgetALogWhoseLocationIsDisputed`; [entry](bugs/disputed-location-keeps-a-log.md) |
+| A refusal after a move hides a takeover | Fixed | `TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped`; [entry](bugs/ignored-notice-hides-a-takeover.md) |
+| A failback of over 256 clients hides a viewer | Fixed, at the cost of a needless error for a merged viewer that changes its relay | `TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter`; [entry](bugs/large-audience-hides-a-notice.md) |
+| A drain ends before 0.3 has the last frame | Fixed | `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`; [entry](bugs/drain-ends-before-the-release-has-all.md) |
+| A withdrawal misses a writer that has moved | Fixed, unless the previous origin runs and has dropped the log | `TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover` |
+| An assumed end behind 0.3 discards later frames | Fixed at the cache; open for a viewer that has taken that end | `TestAssumedDepartureHidesNoObject`; [entry](bugs/assumed-end-discards-later-objects.md). Open: `TestAssumedEndOfAMovedLogHidesNoObject` |
+| An offer lacks an object in flight (simulation) | Fixed | `TestOriginAwaitsAnObjectInFlightThatTheOfferLacks` |
+| `clients` (last): groups in the batch of a close | Fixed on raw QUIC | `TestGroupsThatArriveWithAClientsCloseAreRead`; 87 of 87 frames in 8 of 8 runs. WebTransport and WebSocket were not tried. [The entry](bugs/groups-in-the-batch-of-a-close.md) |
+| A MoQT move loses a lagging subgroup | Fixed up to a lag of 2.5 s | [The entry](bugs/moqt-move-loses-lagging-subgroup.md). `TestLaggingMoQTSubgroupOfSparseGroupsSurvivesTwoMoves`, `TestMovesOfAnIrregularMoQTTrackLoseNoObjectSilently`. Longer lags are open: `TestMoQTSubgroupThatLagsByFourSecondsSurvivesAMove`. |
+| Large incomplete MoQT objects | Fixed | `TestMoQTPublisherKeepsItsSessionWithLargeIncompleteObjects` |
+| A second SETUP on WebSocket | Fixed for 05 and 06 | `TestSecondSetupClosesAWebSocketSession` |
+| a draining origin refuses peer links (a regression) | Fixed | [Record](bugs/draining-origin-refuses-links.md); `TestDrainThatAMoveProlongsLinksToARestartedNeighbor`, `TestDrainThatAHerdProlongsLinksToARestartedNeighbor` |
+| a publisher of 100,000 names loses some after a crash | Fixed at that size; open beyond it | [Record](bugs/idle-publisher-leaves-late.md); `TestIdlePublisherLeavesACrashedRelayInTimeForALongTable`. 150,000 names still fail: `TestFailoverWhoseNamesOutlastTheLeaseEndsNothing` |
+| a herd that fails over loses names | Open after four attempts; the suspected regression was not confirmed | [The runs](bugs/herd-fails-over-slowly.md); `TestFailoverWhoseNamesOutlastTheLeaseEndsNothing` |
+| a `Watch` that moves to a slow link ends names | Open, not attempted | [Record](bugs/watch-ends-names-on-a-slow-link.md); `TestWatchThatADrainMovesToASlowLinkEndsNothing` |
+| `Watch` does not hide a standby at a restarted fallback | Open, not attempted | [Record](bugs/returning-standby-loses-rank.md); `TestWatchSeesNoRestartWhenAStandbyMovesToARestartedFallback` |
+| One slow link holds all starts | Fixed; one remainder is open | `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin`. The tester's case starts the other origin's names after 0.10 to 0.16 s instead of 5.7 to 7.4 s (one run). Open: `TestLaterStartBehindASlowLinkDelaysNoStartOfAnotherOrigin`. [The options](held-starts.md#one-slow-link-holds-all-starts). |
+| `core/restart-gap` | Fails by design | A new client publishes the names, so it is a takeover, which now has a gap: 0.20 to 0.26 s up to 1,000 names, and 0.71 to 0.77 s with the 400 ms that follow over 1,024 ends. [The figures](takeover-gap.md). |
+| Equal IDs with a late own claim | Fixed | `TestEqualIDsRestartOnceIfTheClaimOfTheWaitingOriginIsLate` |
+| A backlog of ends restarts their origin's other names | Fixed for up to 1,024 remaining names; else open | `TestBacklogOfEndsRestartsNoNameOfTheirOrigin`, `TestBacklogOfEndsLeavesNoObsoleteLease`. Open: `TestBacklogOfEndsRestartsNoNameOfTheirLargeOrigin`. |
+| A plain viewer at `moq-relay` loses a group at a repeated announcement | Fixed if `moq-relay` keeps its border; otherwise open | `TestGroupsKeepTheirTimesWhenAnExternalRelayReplacesItsSubscription`. 4 of 8 runs before and 0 of 16 after; with a change of borders 4 of 8 and 7 of 16. [Entry](bugs/repeated-announcement-skips-a-group.md) |
+| `versions`, lead of a v1 relay under a listed name | Fixed | `TestRelayOfV1ReplacesAnExternalRelayUnderItsName`. [Entry](bugs/relay-of-v1-under-an-external-name.md) |
+| A standby behind an external relay; `versions` 2, the only route | Open | One fix of each was built and discarded, because it restarts live names. [Entry](border-announcements.md#what-remains) |
 
 ## The bugs of 0.3 (7e914c8)
 
