@@ -35,7 +35,7 @@ func TestClientTriesTheDestinationOfAGoawayBeforeItsOwnAddresses(t *testing.T) {
 		{"http://user@named:1/other?jwt=x", "", []string{"first", "named:1"}},
 		{"//named:1", "named:1", []string{"first", "fallback"}},
 		{"//named:1?or=other%3A2", "named:1", []string{"first", "fallback"}},
-		{"//named:1?or=other%3A2&or=%5B%3A%3A1%5D%3A3", "named:1 fallback other:2", []string{"first", "[::1]:3"}},
+		{"//named:1?or=other%3A2&or=%5B%3A%3A1%5D%3A3", "named:1 fallback first other:2", []string{"first", "[::1]:3"}},
 		{"::", "", []string{"first", "fallback"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -45,7 +45,7 @@ func TestClientTriesTheDestinationOfAGoawayBeforeItsOwnAddresses(t *testing.T) {
 			var hasConnected atomic.Bool
 			newScriptedDialer := func(_ int, address string) dialer {
 				return func(context.Context, time.Duration, acceptor) (transport.Session, error) {
-					if strings.Contains(testCase.downAddresses, address) || address == "first" && hasConnected.Swap(true) {
+					if hasConnected.Swap(true) && strings.Contains(testCase.downAddresses, address) {
 						return nil, errors.New("relay is down")
 					}
 					link := transporttest.NewLink(t, transporttest.Options{})

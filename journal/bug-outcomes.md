@@ -332,7 +332,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | K61 | Open, a foreign defect; reproduced | `moq fetch` 0.14.10 without `--group` failed in 10 of 10 runs. That the client cancels its own subscription, and hangs at `moq-relay` too, rests on the earlier run. |
 | K80 | Open, a missing feature, which stays refused by the design | NOT_SUPPORTED |
 | L7 | Open, not attempted; confirmed that no SUBSCRIBE_DROP is sent | `TestUnboundedSubscriptionIsToldOfALostGroupBeforeItsEnd`. The track ends with code 26. The JavaScript clients stop reading after a SUBSCRIBE_DROP. |
-| K39 | Fixed for an outage of the border's link; otherwise open | `TestForeignEndIsAnErrorOnlyIfItCutsABacklog`, `TestGroupsThatAnExternalRelayDiscardsAtAnEndDuringACutAreReported`. An outage before the border's neighbor leaves no trace, and gives `unverified`. [Entry](bugs/end-during-a-cut-behind-an-external-relay.md) |
+| K39 | Fixed for an outage of the border's link of 0.5 s or more; otherwise open | `TestForeignEndIsAnErrorOnlyIfItCutsABacklog`, `TestGroupsThatAnExternalRelayDiscardsAtAnEndDuringACutAreReported`. An outage before the border's neighbor leaves no trace, and gives `unverified`. [Entry](bugs/end-during-a-cut-behind-an-external-relay.md) |
 | K37 | Open | Three options were checked against the source of `moq-relay`, and none was built. [Entry](bugs/foreign-restart-mixes-frames.md) |
 | K46 (first half) | Fixed | The tests of `history` 6, and `TestSlowBacklogOfAReplacedLogIsPassedWhole`; [entry](bugs/slow-backlog-of-a-replaced-log.md) |
 
@@ -376,6 +376,9 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | `clients` (last): seven faults of the merge in `events`, all regressions against 0.4 | Fixed | [Entry](bugs/merged-streams-undo-changes.md) |
 | `clients` (last): a takeover at a followed relay that is cut off | Open, not attempted | `TestTakeoverAtARelayThatIsCutOffRestartsNothing` |
 | `record` (last): a delayed clock reading ends all names of a `Watch` | Fixed | [Entry](bugs/delayed-clock-reading-ends-all-names.md); the case passes 3 of 3 |
+| `record` (last): a drained origin delays the end of a moved broadcast, a regression against 0.4 | Fixed | `TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast`; 0 of 24 late ends instead of 24; [entry](bugs/exited-origin-delays-an-end.md) |
+| Seed 88003366 of `moves` (false end) | Open, not attempted | Its cause was not found, and 1 of 1,000 run seeds repeats it. No test. |
+| Regressions of these fixes: a false success of `Shutdown`, a drain of 15 s, false errors behind `moq-relay`, a successor 5 s late in `events` | Fixed, the first by undoing its change | Their cases pass. |
 | A session within its limit is closed for a later one | Fixed | `TestSessionWithinTheLimitDoesNotBecomeExcess` |
 | A moq-lite subscription stays open if its publisher leaves within 3 s after a move, or between two logs (a model tester) | Fixed | Open subscriptions 23 of 160 before, 0 of 160 after. `TestSubscriptionOfEachVersionEndsWhenItsPublisherLeavesDuringAMove`, `TestSubscriptionEndsWhenItsPublisherLeavesBetweenTwoLogs`; journal/bugs/end-during-a-move.md |
 | Seed 7006639 of `external` reports `protocol` | A defect of the simulation's check, fixed; the relay was correct | `TestRelayThatResumesAfterALongBlockOfItsAnnounceStreamLinksAgain`; journal/bugs/stall-during-a-pause.md |
@@ -549,7 +552,7 @@ A condition is one of docs/guarantees.md. Model reviewers that wrote none of the
 | N12 | Fixed | `TestChainExpiryIsThatOfTheBestPath` |
 | N13 | Fixed | `TestTokenForAnotherPurposeIsRefused`, `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
 | N14 | Fixed | `TestMemoryIsBoundedByTheDataThatHasArrived`. Three deliberate deviations are in docs/transport.md. |
-| N15 | Loading fixed; rest open | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. The table takes 7 to 8.5 s, and up to 115,000 takeovers are late. One of six reappearances was traced and is fixed: `TestTakeoverDuringAStormOfEndsStartsNoDepartedPublisher`. |
+| N15 | Loading fixed; rest open | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. The table takes 7 to 8.5 s, and up to 115,000 takeovers are late. One of six reappearances was traced and is fixed: `TestTakeoverStartsNoNameWhosePublishersLeftBeforeItsEnd`. |
 | N16 | Open | The steady load is halved, but can still fill the cores. On a busy host `long-names` failed its one run, and `silent-storm` one of three. |
 | N17 | Fixed | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead`. The original case no longer exhausts the memory. A larger variant that does passed 3 of 3, with gaps of 0.3 to 1.1 s. |
 | D1 | Fixed | `TestDialPassesADeadFiveTupleAndReleasesItsPort` |
