@@ -372,7 +372,7 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | `operator` (last): a drain strands clients | Fixed for current Go clients | [Entry](bugs/drain-names-a-relay-that-refuses.md); both cases pass |
 | `operator` (last): a rollback reports a false success, or misses a region; a rollout ignores a failed source | Fixed | [Entry](bugs/rollback-forgets-a-continued-upgrade.md), [entry](bugs/rollout-ignores-sources-and-lost-regions.md); the four cases pass |
 | `operator` (last): a rollback of a fleet that is down | Open, not attempted | `TestRollbackRestoresAFleetThatIsDown` |
-| `operator` (last): a denied publisher restarts at each fallback | Open, not attempted | Each start is a live publication at a relay that has yet to read the source. |
+| `operator` (last): a denied publisher restarts at each fallback | Open, not attempted | `TestPublisherThatIsDeniedAtOneRelayAfterAnotherDoesNotRestartAtEach` |
 | `clients` (last): seven faults of the merge in `events`, all regressions against 0.4 | Fixed | [Entry](bugs/merged-streams-undo-changes.md) |
 | `clients` (last): a takeover at a followed relay that is cut off | Open, not attempted | `TestTakeoverAtARelayThatIsCutOffRestartsNothing` |
 | `record` (last): a delayed clock reading ends all names of a `Watch` | Fixed | [Entry](bugs/delayed-clock-reading-ends-all-names.md); the case passes 3 of 3 |
@@ -380,6 +380,9 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | Seed 88003366 of `moves` (false end) | Open, not attempted | Its cause was not found, and 1 of 1,000 run seeds repeats it. No test. |
 | Regressions of these fixes: a false success of `Shutdown`, a drain of 15 s, false errors behind `moq-relay`, a successor 5 s late in `events` | Fixed, the first by undoing its change | Their cases pass. |
 | A session within its limit is closed for a later one | Fixed | `TestSessionWithinTheLimitDoesNotBecomeExcess` |
+| A restarted origin refuses established names if another tenant returns first | Fixed | `TestRestartedOriginAdmitsThePreviousNamesOfATenantThatReturnsLate`: 33 of 60 runs in virtual time before. Real processes were not run. |
+| An origin that restarts in an overfilled table loses names | Open, not attempted | `TestOriginThatRestartsInAnOverfilledTableKeepsItsNames` |
+| WebTransport and WebSocket discard a stream that arrives with the close | Open, not attempted | `TestStreamThatArrivesWithAClientsCloseCanBeRead` |
 | A moq-lite subscription stays open if its publisher leaves within 3 s after a move, or between two logs (a model tester) | Fixed | Open subscriptions 23 of 160 before, 0 of 160 after. `TestSubscriptionOfEachVersionEndsWhenItsPublisherLeavesDuringAMove`, `TestSubscriptionEndsWhenItsPublisherLeavesBetweenTwoLogs`; journal/bugs/end-during-a-move.md |
 | Seed 7006639 of `external` reports `protocol` | A defect of the simulation's check, fixed; the relay was correct | `TestRelayThatResumesAfterALongBlockOfItsAnnounceStreamLinksAgain`; journal/bugs/stall-during-a-pause.md |
 | `record` (last): late answer behind 0.3, silent loss | Fixed | `TestLateAnswerForAPartialLogStartsAtTheGroupThatWasNewestAtTheCall`; the case passes 2 of 2; [entry](bugs/late-answer-behind-0.3.md) |

@@ -21,3 +21,6 @@ Suspending the share for a relay's first lease would have been simpler, but a te
 Three publishers that start in one instant give the winner a further publication, so its second move is refused (`TestSimultaneousPublishersOfANameCanMoveTwiceInAFullTable`).
 
 A review of the last fix found that a session within the limit was checked, and could be closed, if another had been admitted beyond it before its handshake ended. The mark now belongs to the session (`TestSessionWithinTheLimitDoesNotBecomeExcess`).
+
+A model that wrote expected failures found that a restarted origin still refused 250 of 2,000 names in half of its runs. The previous live set had arrived without a stamp, so it did not count.
+It now counts for the new process's first lease in any case (`TestRestartedOriginAdmitsThePreviousNamesOfATenantThatReturnsLate`).

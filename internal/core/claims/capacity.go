@@ -37,19 +37,22 @@ func (t *Table) NeedsCapacity(name []byte, run publisher.Run) bool {
 	return !isExemptSibling(t.FindName(name), run)
 }
 
-// CountPreviousPublications returns how many publications of this relay's earlier processes the other relays still count. This one lacks their claims.
+// CountPreviousPublications returns how many publications of this relay's earlier processes the other relays still count. This one lacks their claims,
+// and may lack their stamps, which no tree passes to it. Their lease does not outlast its first one.
 func (t *Table) CountPreviousPublications() (count int) {
 	for _, set := range t.localRoute.origin.sets {
-		if !set.IsLocal() && set.IsLeased() {
+		if !set.IsLocal() && (set.IsLeased() || t.isInFirstLease()) {
 			count += set.CountStamped()
 		}
 	}
 	return count
 }
 
+func (t *Table) isInFirstLease() bool { return t.clock.Now-t.clock.StartedAt < timing.Lease }
+
 // IsPreviousCountDue reports whether a peer has yet to send a live set for CountPreviousPublications, which can follow the table.
 func (t *Table) IsPreviousCountDue() bool {
-	return t.clock.Now-t.clock.StartedAt < timing.Lease &&
+	return t.isInFirstLease() &&
 		slices.ContainsFunc(t.localRoute.origin.sets, func(set *lease.Set) bool { return set.GetVersion() < set.GetLatestVersion() })
 }
 
