@@ -1,12 +1,15 @@
 package config
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestDocumentExtendsTheListsOfMatchingRelays(t *testing.T) {
@@ -80,4 +83,15 @@ func TestSourceURLNeedsTLSExceptOnLoopback(t *testing.T) {
 	} {
 		assert.Equal(t, isValid, CheckSourceURL(location) == nil, location)
 	}
+}
+
+func TestDocumentThatIsCutAfterALeadingVersionLiftsNoBlock(t *testing.T) {
+	const content = "version = 1\nblock = ['a']\n"
+	var violation error
+	for length := range len(content) {
+		if parsed, err := ParseDocument([]byte(content[:length]), false); err == nil && len(parsed.BlockedNames) == 0 {
+			violation = fmt.Errorf("the prefix %q of a document is valid, and lacks its block", content[:length])
+		}
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -1,10 +1,14 @@
 package media
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // startSuccessor announces a second publisher at the edge to the viewer.
@@ -120,6 +124,25 @@ func TestPublicationWhosePublisherHasLeftNeedsNoFurtherAnswer(t *testing.T) {
 	p.viewer.SetAnnounced(Publication{})
 	p.advanceTime(2 * SettleTimeout)
 	require.Equal(t, makeReception(4, ResultComplete), p.viewer.getReception())
+}
+
+// The publisher leaves before the query reaches it, so no log exists. No relay has a route or an end of the publication.
+func TestPublicationThatLeavesWithoutALogIsNoLoss(t *testing.T) {
+	p := newIdlePath(t)
+	p.publisher.link.remote.isBlocked = true
+	v := p.addEdgeViewer(goViewerConfig)
+	p.advanceTime(testStep)
+	p.publisher.source.Close()
+	p.publisher.link.closeLink(false)
+	p.origin.routes[p.publisher.publication.ID] = Route{}
+	v.SetAnnounced(Publication{})
+	p.advanceTime(2 * SettleTimeout)
+	require.Zero(t, p.publisher.logCount)
+	var violation error
+	if slices.Contains(v.getReception().results, ResultUnknown) {
+		violation = errors.New("the result of the viewer is unknown, although the publication has had no object")
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestLogThatIsMutedBeforeItsHeadIsKnownPassesItsRest(t *testing.T) {

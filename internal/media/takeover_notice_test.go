@@ -2,6 +2,7 @@ package media
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -402,4 +403,32 @@ func TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover(t *testing.T) {
 		require.Equal(t, 4, p.displaced[1].getReception().objectCount)
 		require.Equal(t, ResultComplete, p.finishLog(), "knowsLocation=%t", knowsLocation)
 	}
+}
+
+// No viewer has followed the move, so the withdrawal goes to the previous origin, which replies that the log is absent.
+func TestWithdrawalReachesAMovedWriterWhosePreviousOriginStillRuns(t *testing.T) {
+	finishAfterWithdrawal := func(movesPublisher bool) Result {
+		p := newTakeover(t, 2)
+		p.viewer.Close()
+		if p.announceTo(p.displaced, p.successor); movesPublisher {
+			next, firstLink := p.addRelay(), p.publisher.link
+			p.publisher.moveTo(next, 3)
+			firstLink.closeLink(false)
+			p.origin.routes[1], p.edge.routes[1] = Route{HasEnded: true}, p.edge.defaultRoute
+			p.edge.routeThrough(next)
+		}
+		p.advanceTime(2 * Retention)
+		p.publisher.writeGroups(1, 10)
+		p.displaced[0].cancelViewer()
+		p.advanceTime(2 * RetryInterval)
+		p.announceTo(p.displaced[1:], p.publisher.publication)
+		require.Equal(t, 4, p.displaced[1].getReception().objectCount)
+		return p.finishLog()
+	}
+	require.Equal(t, ResultComplete, finishAfterWithdrawal(false))
+	var violation error
+	if result := finishAfterWithdrawal(true); result != ResultComplete {
+		violation = fmt.Errorf("the result of the writer is %v, although one displaced viewer has returned and the other is cancelled", result)
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -1,10 +1,13 @@
 package media
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // startTakeover returns a path whose publisher has written one group before a takeover, and one after it.
@@ -139,4 +142,32 @@ func TestWriterFailsIfItsNextOriginRequestsWhatALimitHasEvicted(t *testing.T) {
 		require.Equal(t, []Result{expected}, p.viewer.getReception().results)
 		require.Equal(t, expected, p.publisher.GetResult())
 	}
+}
+
+// The publisher has evicted the groups, and the link from the previous origin is only slow.
+func TestMoveLosesNoObjectThatThePreviousOriginStillDelivers(t *testing.T) {
+	const groupCount = 20
+	findLoss := func(maxLogBytes int) error {
+		p := newTestPath(t, ViewerConfig{})
+		p.publisher.node.config.MaxLogBytes, p.peerLink.remote.holdsRecords = maxLogBytes, true
+		p.publisher.writeGroups(groupCount, 1000)
+		next := p.addRelay()
+		p.publisher.moveTo(next, 2)
+		p.viewer.SetAnnouncedAs(p.publisher.publication, 1)
+		p.edge.routeThrough(next)
+		p.advanceTime(2 * testStep)
+		p.peerLink.remote.holdsRecords = false
+		p.advanceTime(RetryInterval)
+		p.publisher.End(EndCompleted, 0)
+		p.advanceTime(maxAcknowledgementDelay + RetryInterval)
+		if actual := p.viewer.getReception(); actual.objectCount < 2*groupCount {
+			require.Equal(t, []Result{ResultMissing}, actual.results)
+			return fmt.Errorf("the viewer has %d of %d objects, although the previous origin has all of them", actual.objectCount, 2*groupCount)
+		}
+		require.Equal(t, makeReception(2*groupCount, ResultComplete), p.viewer.getReception())
+		require.Equal(t, ResultComplete, p.publisher.GetResult())
+		return nil
+	}
+	require.NoError(t, findLoss(100_000))
+	testsupport.ExpectFailure(t, findLoss(10_000))
 }

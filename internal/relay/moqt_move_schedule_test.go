@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -239,7 +241,8 @@ func startMovedTrackViewers(t *testing.T, edge *testRelay) map[string]*movedTrac
 	return map[string]*movedTrackViewer{"MoQT": moqtViewer, "moq-lite": liteViewer, "Go": goViewer}
 }
 
-func (m *movedTrack) checkViewer(t *testing.T, version string, v *movedTrackViewer) {
+// checkViewer returns the error of a viewer that should have none. Any other violation fails the test.
+func (m *movedTrack) checkViewer(t *testing.T, version string, v *movedTrackViewer) error {
 	waitUntil(t, version+" has a result", func() bool { return readLocked(&v.mutex, func() bool { return v.hasEnded }) })
 	time.Sleep(time.Second) // Objects can follow the result.
 	v.mutex.Lock()
@@ -272,9 +275,10 @@ func (m *movedTrack) checkViewer(t *testing.T, version string, v *movedTrackView
 	if v.err == nil || isRecoverable {
 		assert.Empty(t, missing, "%s lacks objects, and has the result %v", version, v.err)
 	}
-	if isRecoverable {
-		assert.NoError(t, v.err, version)
+	if isRecoverable && v.err != nil {
+		return fmt.Errorf("%s has an error after a recoverable move: %w", version, v.err)
 	}
+	return nil
 }
 
 func TestMovesOfAMoQTPublisherLoseNoObjectSilently(t *testing.T) {
@@ -291,26 +295,39 @@ func runMoveSchedules(t *testing.T, generateTrack func(*rand.Rand) *movedTrack) 
 		seeds[fmt.Sprint("seed ", seed)] = seed
 	}
 	runVirtualCases(t, seeds, func(t *testing.T, seed uint64) {
-		track := generateTrack(rand.New(rand.NewPCG(seed, 0)))
-		t.Logf("schedule: %s %+v", track.draft.Protocol, *track)
-		relays := versionMixes["alternating"].startRelays(t, "edge", "first", "second", "third")
-		for _, origin := range relays[1:] {
-			linkPath(t, relays[0], origin)
-		}
-		watcher := relays[0].observeAll()
-		track.startTime = time.Now().Add(movedTrackLead)
-		leave := track.connectPublisher(t, relays[1])
-		viewers := startMovedTrackViewers(t, relays[0])
-		for index, origin := range relays[2:] {
-			time.Sleep(time.Until(track.startTime) + track.delay + time.Duration(index)*track.moveInterval)
-			time.AfterFunc(track.overlap, leave)
-			time.Sleep(track.outage)
-			leave = track.connectPublisher(t, origin)
-		}
-		time.Sleep(time.Until(track.startTime) + (movedObjectCount-1)*movedObjectInterval)
-		assert.Equal(t, []string{active}, watcher.getEvents("x"))
-		for version, viewer := range viewers {
-			track.checkViewer(t, version, viewer)
-		}
+		assert.NoError(t, runMoveSchedule(t, generateTrack(rand.New(rand.NewPCG(seed, 0)))))
+	})
+}
+
+// runMoveSchedule returns the errors of checkViewer.
+func runMoveSchedule(t *testing.T, track *movedTrack) (needlessErr error) {
+	t.Logf("schedule: %s %+v", track.draft.Protocol, *track)
+	relays := versionMixes["alternating"].startRelays(t, "edge", "first", "second", "third")
+	for _, origin := range relays[1:] {
+		linkPath(t, relays[0], origin)
+	}
+	watcher := relays[0].observeAll()
+	track.startTime = time.Now().Add(movedTrackLead)
+	leave := track.connectPublisher(t, relays[1])
+	viewers := startMovedTrackViewers(t, relays[0])
+	for index, origin := range relays[2:] {
+		time.Sleep(time.Until(track.startTime) + track.delay + time.Duration(index)*track.moveInterval)
+		time.AfterFunc(track.overlap, leave)
+		time.Sleep(track.outage)
+		leave = track.connectPublisher(t, origin)
+	}
+	time.Sleep(time.Until(track.startTime) + (movedObjectCount-1)*movedObjectInterval)
+	assert.Equal(t, []string{active}, watcher.getEvents("x"))
+	for version, viewer := range viewers {
+		needlessErr = errors.Join(needlessErr, track.checkViewer(t, version, viewer))
+	}
+	return needlessErr
+}
+
+// The publisher has no FETCH, and its sessions overlap, so each viewer gets every object.
+func TestMoveOfAMoQTPublisherWithoutFetchCausesNoNeedlessError(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const seed = 489
+		testsupport.ExpectFailure(t, runMoveSchedule(t, generateIrregularTrack(rand.New(rand.NewPCG(seed, 0)))))
 	})
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
@@ -109,24 +111,41 @@ func TestTimeLimitOfAMoQTPublisherAppliesToASlowViewer(t *testing.T) {
 		"delivery timeout": {moqt.PropertyObjectTimeout, 2 * time.Second, false}, "cache duration": {moqt.PropertyCacheDuration, 2 * time.Second, false},
 		"cache duration and a short stall": {moqt.PropertyCacheDuration, 500 * time.Millisecond, true}, "none": {0x3800, 2 * time.Second, true},
 	}, func(t *testing.T, testCase limitCase) {
-		const groupCount = 40
-		r, resumeTime := startRelay(t, "a"), time.Now().Add(testCase.stallDuration)
-		var objectCount atomic.Int32
-		viewer := dialMoQT(t, r.GetClientAddress(), moqtclient.Options{Draft: moqt.Draft22, OnDelivery: func(d moqtclient.Delivery) {
-			if time.Sleep(time.Until(resumeTime)); d.End == nil {
-				objectCount.Add(1)
-			}
-		}})
-		viewer.subscribeVideo("x", moqt.Parameters{})
-		publisher := r.connectMoQT(t, moqt.Draft22)
-		publisher.publishNamespace("x")
-		publisher.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Properties: moqt.MakePairs(moqt.Pair{Type: testCase.property, Number: 1})})
-		for group := range uint64(groupCount) {
-			time.Sleep(20 * time.Millisecond)
-			writer := publisher.writeSubgroup(moqt.Subgroup{Group: group, IsGroupEnd: true}, 0)
-			require.NoError(t, errors.Join(writer.WriteObject(moqt.Object{Location: moqt.Location{Object: 1}, Payload: make([]byte, 100_000)}), writer.Close()))
-		}
-		time.Sleep(settleDelay)
-		assert.Equal(t, testCase.isWhole, objectCount.Load() == 2*groupCount, "%d objects have arrived", objectCount.Load())
+		skippedCount := countSkippedObjects(t, moqt.MakePairs(moqt.Pair{Type: testCase.property, Number: 1}), nil, testCase.stallDuration)
+		assert.Equal(t, testCase.isWhole, skippedCount == 0, "%d objects have not arrived", skippedCount)
 	})
+}
+
+func TestDeliveryTimeoutOfAMoQTSubgroupAppliesToASlowViewer(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		var violation error
+		if countSkippedObjects(t, nil, moqt.MakePairs(moqt.Pair{Type: moqt.PropertySubgroupTimeout, Number: 1}), 2*time.Second) == 0 {
+			violation = errors.New("a viewer that has stalled for 2 s gets every object, although each subgroup has a delivery timeout of 1 ms")
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+// countSkippedObjects publishes a track to a viewer that reads nothing during stallDuration. The first object of each subgroup has subgroupProperties.
+func countSkippedObjects(t *testing.T, trackProperties, subgroupProperties moqt.Pairs, stallDuration time.Duration) int32 {
+	const groupCount = 40
+	r, resumeTime := startRelay(t, "a"), time.Now().Add(stallDuration)
+	var objectCount atomic.Int32
+	viewer := dialMoQT(t, r.GetClientAddress(), moqtclient.Options{Draft: moqt.Draft22, OnDelivery: func(d moqtclient.Delivery) {
+		if time.Sleep(time.Until(resumeTime)); d.End == nil {
+			objectCount.Add(1)
+		}
+	}})
+	viewer.subscribeVideo("x", moqt.Parameters{})
+	publisher := r.connectMoQT(t, moqt.Draft22)
+	publisher.publishNamespace("x")
+	publisher.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Properties: trackProperties})
+	for group := range uint64(groupCount) {
+		time.Sleep(20 * time.Millisecond)
+		writer := publisher.writeSubgroup(moqt.Subgroup{Group: group, IsGroupEnd: true, HasProperties: len(subgroupProperties) > 0})
+		require.NoError(t, writer.WriteObject(moqt.Object{Payload: []byte("first"), Properties: subgroupProperties}))
+		require.NoError(t, errors.Join(writer.WriteObject(moqt.Object{Location: moqt.Location{Object: 1}, Payload: make([]byte, 100_000)}), writer.Close()))
+	}
+	time.Sleep(settleDelay)
+	return 2*groupCount - objectCount.Load()
 }

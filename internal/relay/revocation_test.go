@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,11 +12,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
@@ -178,4 +182,38 @@ func TestReloadClosesOnlyTheClientsThatItRevokes(t *testing.T) {
 	for _, session := range kept {
 		assert.NoError(t, session.Context().Err())
 	}
+}
+
+// Each relay reads the source at its own time, here in the order of the publisher's addresses.
+func TestPublisherThatIsDeniedAtOneRelayAfterAnotherDoesNotRestartAtEach(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		keyPath, getURL := createTokenKey(t)
+		edge := startRelay(t, "edge")
+		var origins []*testRelay
+		var addresses []string
+		for index := range 4 {
+			origin := startRelay(t, fmt.Sprint("origin", index), func(options *relay.Options) { options.Settings.TokenKeys = []string{keyPath} })
+			linkPath(t, origin, edge)
+			origins, addresses = append(origins, origin), append(addresses, getURL(origin, auth.Grant{Subject: "denied", Put: []string{""}}))
+		}
+		publisher, err := client.Dial(t.Context(), addresses[0], client.Options{TLS: unverifiedTLS, FallbackAddresses: addresses[1:]})
+		require.NoError(t, err)
+		defer publisher.Close()
+		require.NoError(t, publisher.Publish(nil, "x"))
+		observer := edge.observeAll()
+		observer.waitForEvents("x", active)
+
+		for _, origin := range origins {
+			time.Sleep(time.Second)
+			origin.settings.DeniedClients = []string{"denied"}
+			origin.reloadSettings()
+		}
+		time.Sleep(5 * time.Second)
+		observer.waitForActiveCount(0)
+		var violation error
+		if events := observer.getEvents("x"); len(events) > 4 {
+			violation = fmt.Errorf("the events are %q, expected at most one restart before the end", events)
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
 }

@@ -1,11 +1,16 @@
 package relay_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
@@ -49,5 +54,33 @@ func TestOneCredentialAtSeveralRelaysAtOnceLeavesRoomInTheTable(t *testing.T) {
 			return err == nil && detail.State == admin.RouteLive
 		})
 		relays[2].subscribeVideo("other").waitForFrames("label")
+	})
+}
+
+// The hub has the starts of both origins before either has learned of the other's.
+func TestOneCredentialAtSeveralRelaysAtOnceDisplacesNoStartOfAnother(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const capacity = 4000
+		limitTable := func(options *relay.Options) { options.Settings.MaxBroadcasts = capacity }
+		first, hub, second := startRelay(t, "first", limitTable), startRelay(t, "hub", limitTable), startRelay(t, "second", limitTable)
+		linkPath(t, first, hub, second)
+		hub.socket.applyChange(func() { hub.socket.delay = 400 * time.Millisecond })
+		time.Sleep(5 * time.Second)
+		other := connectClient(t, hub.GetClientAddress())
+		observer := other.observePrefix("other")
+		for _, origin := range []*testRelay{first, second} {
+			origin.publishNames("", generateNames(origin.settings.Name, capacity/2)...)
+		}
+		for endTime := time.Now().Add(3 * time.Second); hub.getStatus().Counts.TableFreeCapacity > 0 && time.Now().Before(endTime); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.NoError(t, other.Publish(nil, "other/x"))
+		time.Sleep(3 * time.Second)
+		var violation error
+		if len(observer.listNames()) == 0 {
+			hub.waitForLog("max-broadcasts")
+			violation = errors.New("the only name of another credential has not started")
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }

@@ -3,6 +3,8 @@
 package faults_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -13,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestRefusedNamesDisplaceNoAcceptedOneInAMove(t *testing.T) {
@@ -76,10 +81,10 @@ func TestWatchCallsAtTheirLimitSurviveAMove(t *testing.T) {
 	})
 }
 
-// The relay needs 30 s for the starts that are left at Shutdown.
-func TestShutdownSucceedsAboveTheAnnounceRate(t *testing.T) {
+// shutDownAboveAnnounceRate returns the result of Shutdown after 8 s with 1,000 starts a second.
+func shutDownAboveAnnounceRate(t *testing.T, maxAnnounceRate string) (result error) {
 	runInVirtualTime(t, func(t *testing.T) {
-		relay := startRelay(t, "a", "--max-session-broadcasts", "500", "--max-session-announce-rate", "200")
+		relay := startRelay(t, "a", "--max-session-broadcasts", "500", "--max-session-announce-rate", maxAnnounceRate)
 		publisher, viewer, produce := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress), newPeriodicProducer([]byte("frame"))
 		require.NoError(t, publisher.Publish(produce, "live"))
 		var frameCount atomic.Int64
@@ -91,6 +96,71 @@ func TestShutdownSucceedsAboveTheAnnounceRate(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			publisher.Unpublish(names...)
 		}
-		require.NoError(t, publisher.Shutdown(t.Context()))
+		result = publisher.Shutdown(t.Context())
+	})
+	return result
+}
+
+// The relay needs 30 s for the starts that are left at Shutdown.
+func TestShutdownSucceedsAboveTheAnnounceRate(t *testing.T) {
+	require.NoError(t, shutDownAboveAnnounceRate(t, "200"))
+}
+
+// The offer of the ended track waits behind about 1,000 starts.
+func TestShutdownSucceedsAboveALowAnnounceRate(t *testing.T) {
+	err := shutDownAboveAnnounceRate(t, "30")
+	if err != nil {
+		require.ErrorIs(t, err, client.ErrDeliveryUnknown)
+	}
+	testsupport.ExpectFailure(t, err)
+}
+
+// The table exceeds the 8 MiB that a stream holds unread, so the relay closes the session after 30 s.
+func TestBlockedWatchHandlerRestartsNoNameOfItsClient(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay, names := startRelay(t, "a"), generateNames("large", 10_000)
+		for index := range names {
+			names[index] += strings.Repeat("x", 1000)
+		}
+		other, blocked := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress)
+		require.NoError(t, other.Publish(nil, names...))
+		require.NoError(t, blocked.Publish(nil, "live"))
+		recorder := recordWatch(t, other, "live")
+		recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+		go func() { _ = blocked.Watch(t.Context(), "large", func([]client.Event) { <-t.Context().Done() }) }()
+		time.Sleep(25 * time.Second)
+		require.NoError(t, recorder.checkNoEnd())
+		time.Sleep(20 * time.Second)
+		testsupport.ExpectFailure(t, recorder.checkNoEnd())
+	})
+}
+
+// Each viewer reads its own frame at the rate of its link. The cache has evicted those frames, and together they exceed the relay's limit for that.
+func TestViewersThatReceiveEvictedFramesKeepTheirSessions(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const viewerCount, frameBytes = 8, 7 << 20
+		relay := startRelay(t, "a", "--max-cache-mib", "4")
+		require.NoError(t, dialClient(t, relay.clientAddress).Publish(func(ctx context.Context, track client.TrackWriter) error {
+			err := track.WriteFrame(make([]byte, frameBytes))
+			<-ctx.Done()
+			return err
+		}, "live"))
+		recordWatch(t, dialClient(t, relay.clientAddress), "").waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+		var viewers []*moqclient.Session
+		for index := range viewerCount {
+			viewers = append(viewers, dialSession(t, startPath(t, relay.clientAddress, netem.Properties{MbitPerSecond: 2}).address, nil))
+			_, err := viewers[index].Subscribe("live", fmt.Sprint(index), moqclient.Handler{OnFrame: func(moqclient.Frame) {}, OnEnd: func(error) {}})
+			require.NoError(t, err)
+			time.Sleep(300 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		var violation error
+		for _, viewer := range viewers {
+			violation = cmp.Or(violation, context.Cause(viewer.Context()))
+		}
+		if violation != nil {
+			require.ErrorContains(t, violation, "max-cache-mib")
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }

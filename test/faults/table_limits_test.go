@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestNameWithAStandbyMovesInAFullTable(t *testing.T) {
@@ -61,5 +62,84 @@ func TestRestartedOriginAdmitsAsManyNamesAsItsPreviousProcess(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.Equal(t, eventCounts{nameCount, 0}, recorder.getCounts())
 		})
+	}
+}
+
+// restartBeforeClient restarts r, and delays the return of the client on path by less than its lease.
+func restartBeforeClient(t *testing.T, r *relayProcess, path *emulatedPath) {
+	path.setProperties(netem.Properties{IsCut: true})
+	r.stopProcess(t, syscall.SIGKILL)
+	r.startProcess(t)
+	time.Sleep(1500 * time.Millisecond)
+	path.setProperties(netem.Properties{})
+}
+
+// Each side of the partition admits nameCount names. The other side's names leave later, so the table has room at the end.
+func TestOriginThatRestartsInAnOverfilledTableKeepsItsNames(t *testing.T) {
+	findMissingNames := func(restartsOrigin bool) (violation error) {
+		runInVirtualTime(t, func(t *testing.T) {
+			const nameCount = 90
+			other := startRelay(t, "other", "--max-broadcasts", "100")
+			peerPath := startPath(t, other.peerAddress, netem.Properties{})
+			origin := startRelay(t, "origin", "--max-broadcasts", "100", "--peer", peerPath.address)
+			clientPath, otherNames := startPath(t, origin.clientAddress, netem.Properties{}), generateNames("other", nameCount)
+			require.NoError(t, dialClient(t, clientPath.address).Publish(nil, generateNames("live", nameCount)...))
+			recordWatch(t, dialClient(t, other.clientAddress), "live").waitForCounts(t, eventCounts{nameCount, 0}, setupTimeout)
+			peerPath.setProperties(netem.Properties{IsCut: true})
+			time.Sleep(maxEndDelay)
+			announceOther := dialConformingPublisher(t, other.clientAddress)
+			announceOther(true, otherNames)
+			recordWatch(t, dialClient(t, other.clientAddress), "other").waitForCounts(t, eventCounts{nameCount, 0}, setupTimeout)
+			peerPath.setProperties(netem.Properties{})
+			if time.Sleep(maxEndDelay); restartsOrigin {
+				restartBeforeClient(t, origin, clientPath)
+			}
+			time.Sleep(maxEndDelay)
+
+			announceOther(false, otherNames)
+			recorder := recordWatch(t, dialClient(t, other.clientAddress), "live")
+			time.Sleep(setupTimeout)
+			if counts := recorder.getCounts(); counts.startCount-counts.endCount < nameCount {
+				violation = fmt.Errorf("the counts are %+v, expected %d live names in a table that has room for them", counts, nameCount)
+			}
+		})
+		return violation
+	}
+	require.NoError(t, findMissingNames(false))
+	testsupport.ExpectFailure(t, findMissingNames(true))
+}
+
+// findEndsAfterARestart restarts the origin of an established tenant, and of one that returns before it and has had excessCount names refused.
+func findEndsAfterARestart(t *testing.T, excessCount int) (violation error) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const nameCount, guaranteedCount = 2000, 1000
+		other := startRelay(t, "other", "--max-broadcasts", "5000")
+		origin := startRelay(t, "origin", "--max-broadcasts", "5000", "--peer", other.peerAddress)
+		path, recorder := startPath(t, origin.clientAddress, netem.Properties{}), recordWatch(t, dialClient(t, other.clientAddress), "live")
+		require.NoError(t, dialClient(t, path.address).Publish(nil, generateNames("live", nameCount)...))
+		recorder.waitForCounts(t, eventCounts{nameCount, 0}, setupTimeout)
+		time.Sleep(maxEndDelay)
+		require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, generateNames("tenant", guaranteedCount+excessCount)...))
+		time.Sleep(maxEndDelay)
+		recordWatch(t, dialClient(t, other.clientAddress), "tenant").waitForCounts(t, eventCounts{guaranteedCount, 0}, setupTimeout)
+
+		restartBeforeClient(t, origin, path)
+		time.Sleep(2 * maxEndDelay)
+		if violation = recorder.checkNoEnd(); violation != nil {
+			origin.WaitForLog(t, "its share of the routing table")
+		}
+	})
+	return violation
+}
+
+// The live set of the previous process does not name credentials, so the tenant that returns first takes the room.
+func TestRefusedNamesDisplaceNoEstablishedOnesAtARestartedOrigin(t *testing.T) {
+	testsupport.ExpectFailure(t, findEndsAfterARestart(t, 1000))
+}
+
+// In about half of the runs, the live set of the previous process arrives without a stamp.
+func TestRestartedOriginAdmitsThePreviousNamesOfATenantThatReturnsLate(t *testing.T) {
+	for range 10 {
+		require.NoError(t, findEndsAfterARestart(t, 0))
 	}
 }

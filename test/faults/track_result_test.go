@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // manualTrack is the track "data" of "live/a", whose frames the test writes.
@@ -240,6 +242,32 @@ func TestNewSubscriptionThatCrossesTheEndGetsNoEarlierCompletion(t *testing.T) {
 	second.writeGroups(t, 3)
 	require.NoError(t, second.completeTrack(t))
 	later.requireCompletion(t, second.frameCount)
+}
+
+// The viewer cannot tell that the completion has preceded its call by less than the delay of the answer.
+func TestSubscriptionJustAfterACompletionGetsNoEarlierTrack(t *testing.T) {
+	findEarlierTrack := func(callDelay time.Duration) (violation error) {
+		runInVirtualTime(t, func(t *testing.T) {
+			origin, edge, _ := startLinkedRelays(t, netem.Properties{Delay: 300 * time.Millisecond})
+			later := dialClient(t, startPath(t, edge.clientAddress, netem.Properties{Delay: 80 * time.Millisecond}).address)
+			track, earlier := publishManualTrack(t, origin.clientAddress), startCountingViewer(t, edge.clientAddress)
+			earlier.receiveFirstFrame(t, track)
+			<-track.completion
+			earlier.requireCompletion(t, 1)
+			time.Sleep(callDelay)
+			track.publisher.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), maxEndDelay)
+			defer cancel()
+			if err := later.Subscribe(ctx, "live/a", "data", func(client.Frame) {}); err == nil {
+				violation = errors.New("Subscribe has returned nil for a track that was completed before the call")
+			} else {
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+			}
+		})
+		return violation
+	}
+	require.NoError(t, findEarlierTrack(time.Second))
+	testsupport.ExpectFailure(t, findEarlierTrack(10*time.Millisecond))
 }
 
 // The takeover reaches the viewer first, and the track is idle from before it reaches the origin.

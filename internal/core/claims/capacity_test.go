@@ -2,6 +2,7 @@ package claims_test
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -139,4 +140,62 @@ func TestEachPublisherOfANameCanMoveTwiceInAFullTable(t *testing.T) {
 			require.EqualValues(t, min(publisherCount-1, 1), r.Table.GetStatistics().UncountedCount)
 		}
 	}
+}
+
+// moveInFullTable returns the first refusal of a publisher whose name has a standby, and whose origin crashes moveCount times within a lease.
+func moveInFullTable(t *testing.T, hopID uint64, moveCount int) error {
+	m, config := nodetest.NewMesh(t, 0), node.Config{MaxBroadcasts: 100}
+	hub := m.AddRelay(config)
+	for index := range moveCount + 1 {
+		m.AddRelay(config)
+		m.AddLink(0, index+1, false)
+	}
+	origins := m.Relays[1:]
+	m.AdvanceTime(timing.Lease)
+	hub.AddAuthenticatedPublisher("standby", 100).Publish("x")
+	m.AdvanceTime(2 * time.Second)
+	origins[0].AddAuthenticatedPublisher("tenant", hopID).Publish("x")
+	m.AdvanceTime(2 * time.Second)
+	hub.Publish(nodetest.GenerateNames(0, hub.Table.CountFreeCapacity())...)
+	for index, next := range origins[1:] {
+		m.AdvanceTime(500 * time.Millisecond)
+		origins[index].Restart()
+		if err := next.AddAuthenticatedPublisher("tenant", hopID).Session.Publish([]byte("x"), hopID); err != nil {
+			require.ErrorIs(t, err, claims.ErrTableFull)
+			return err
+		}
+	}
+	return nil
+}
+
+func TestPublisherWithAStandbyCanMoveThreeTimesInAFullTable(t *testing.T) {
+	require.NoError(t, moveInFullTable(t, 1, 2))
+	testsupport.ExpectFailure(t, moveInFullTable(t, 1, 3))
+}
+
+func TestPublisherWithAStandbyCanMoveWithoutAHopIDInAFullTable(t *testing.T) {
+	require.NoError(t, moveInFullTable(t, 1, 1))
+	testsupport.ExpectFailure(t, moveInFullTable(t, 0, 1))
+}
+
+// Each arrival visits all publications of the name. Its allocations stand for that work.
+func TestCostOfAFurtherPublisherDoesNotGrowWithTheOthersOfItsName(t *testing.T) {
+	const sampleCount, maxFactor = 10, 3
+	measureArrivals := func(publisherCount int) int {
+		m, hopID := nodetest.NewMesh(t, 1), uint64(0)
+		addPublishers := func(count int) {
+			for range count {
+				hopID++
+				m.Relays[0].AddAuthenticatedPublisher("tenant", hopID).Publish("x")
+				m.AdvanceStep()
+			}
+		}
+		addPublishers(publisherCount)
+		return testsupport.MeasureAllocatedBytes(func() { addPublishers(sampleCount) }) / sampleCount
+	}
+	var violation error
+	if few, many := measureArrivals(25), measureArrivals(400); many > maxFactor*few {
+		violation = fmt.Errorf("a further publisher allocates %d bytes beside 25 others, and %d beside 400", few, many)
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -2,6 +2,7 @@ package qmux
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -324,4 +326,25 @@ func FuzzSession(f *testing.F) {
 			}
 		})
 	})
+}
+
+func TestStreamThatArrivesWithAClientsCloseCanBeRead(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		session, client := startSession(t, unlimitedParameters)
+		client.sendFrames(frame{frameType: typeStream, streamID: 2, data: []byte("group"), isFin: true}, frame{frameType: typeApplicationClose})
+		<-session.Context().Done()
+		var closure *transport.Error
+		require.ErrorAs(t, context.Cause(session.Context()), &closure)
+		require.True(t, closure.IsRemote)
+		stream, err := session.AcceptReceiveStream(t.Context())
+		if err != nil {
+			violation = fmt.Errorf("the session discards a complete stream that has preceded the client's close: %w", err)
+			return
+		}
+		data, err := io.ReadAll(stream)
+		require.NoError(t, err)
+		require.Equal(t, "group", string(data))
+	})
+	testsupport.ExpectFailure(t, violation)
 }

@@ -2,6 +2,7 @@ package webtransport
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
@@ -196,4 +198,25 @@ func TestFurtherRequestsStayUnreadUntilTheFirstIsAnswered(t *testing.T) {
 		f.session.Refuse(http.StatusUnauthorized, "no token")
 		f.advanceTime(time.Millisecond)
 	}
+}
+
+func TestStreamThatArrivesWithAClientsCloseCanBeRead(t *testing.T) {
+	f := newFixture(t)
+	f.startSession()
+	stream, err := f.client.OpenStream(quic.Unidirectional)
+	require.NoError(t, err)
+	require.NoError(t, stream.Queue(append(appendVarintPair(nil, streamUnidirectional, 0), "group"...)))
+	stream.Finish()
+	require.NotZero(t, f.transferDatagrams(f.client, f.server))
+	f.client.Close(&transport.Error{Code: codeNoError})
+	f.advanceTime(0)
+	require.Equal(t, errClosedWithoutCapsule, f.session.GetError())
+	var violation error
+	if accepted := f.session.AcceptStream(quic.Unidirectional); accepted == nil {
+		violation = errors.New("the session discards a complete stream that has preceded the client's close")
+	} else {
+		data, _ := accepted.Peek()
+		require.Equal(t, "group", string(data))
+	}
+	testsupport.ExpectFailure(t, violation)
 }
