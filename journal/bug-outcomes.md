@@ -373,11 +373,13 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | `operator` (last): a rollback reports a false success, or misses a region; a rollout ignores a failed source | Fixed | [Entry](bugs/rollback-forgets-a-continued-upgrade.md), [entry](bugs/rollout-ignores-sources-and-lost-regions.md); the four cases pass |
 | `operator` (last): a rollback of a fleet that is down | Open, not attempted | `TestRollbackRestoresAFleetThatIsDown` |
 | `operator` (last): a denied publisher restarts at each fallback | Open, not attempted | `TestPublisherThatIsDeniedAtOneRelayAfterAnotherDoesNotRestartAtEach` |
-| `clients` (last): seven faults of the merge in `events`, all regressions against 0.4 | Fixed | [Entry](bugs/merged-streams-undo-changes.md) |
+| `clients` (last), and a tester of its fixes: seven faults of the merge in `events`, all regressions against 0.4 | Fixed | [Entry](bugs/merged-streams-undo-changes.md) |
 | `clients` (last): a takeover at a followed relay that is cut off | Open, not attempted | `TestTakeoverAtARelayThatIsCutOffRestartsNothing` |
 | `record` (last): a delayed clock reading ends all names of a `Watch` | Fixed | [Entry](bugs/delayed-clock-reading-ends-all-names.md); the case passes 3 of 3 |
-| `record` (last): a drained origin delays the end of a moved broadcast, a regression against 0.4 | Fixed | `TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast`; 0 of 24 late ends instead of 24; [entry](bugs/exited-origin-delays-an-end.md) |
+| `record` (last): a drained origin delays the end of a moved broadcast, a regression against 0.4 | Fixed, but for an end within about 0.1 s of the exit | `TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast`; 0 of 24 late ends instead of 24; [entry](bugs/exited-origin-delays-an-end.md) |
 | Seed 88003366 of `moves` (false end) | Open, not attempted | Its cause was not found, and 1 of 1,000 run seeds repeats it. No test. |
+| A rollback after a scale-in deploys the removed relay; a move to 0.4 undoes a takeover | Open, not attempted | No test |
+| Leads of `record` (last): a superseded track with nil; a lost last frame with a nil `Shutdown`; a hang beside 0.3 | Open, not attempted | Seen only in soaks. A directed case did not reproduce the first. No test. |
 | Regressions of these fixes: a false success of `Shutdown`, a drain of 15 s, false errors behind `moq-relay`, a successor 5 s late in `events` | Fixed, the first by undoing its change | Their cases pass. |
 | A session within its limit is closed for a later one | Fixed | `TestSessionWithinTheLimitDoesNotBecomeExcess` |
 | A restarted origin refuses established names if another tenant returns first | Fixed | `TestRestartedOriginAdmitsThePreviousNamesOfATenantThatReturnsLate`: 33 of 60 runs in virtual time before. Real processes were not run. |
@@ -409,7 +411,7 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | One slow link holds all starts | Fixed; one remainder is open | `TestBacklogOfASlowLinkDelaysNoStartOfAnotherOrigin`. The tester's case starts the other origin's names after 0.10 to 0.16 s instead of 5.7 to 7.4 s (one run). Open: `TestLaterStartBehindASlowLinkDelaysNoStartOfAnotherOrigin`. [The options](held-starts.md#one-slow-link-holds-all-starts). |
 | `core/restart-gap` | Fails by design | A new client publishes the names, so it is a takeover, which now has a gap: 0.20 to 0.26 s up to 1,000 names, and 0.71 to 0.77 s with the 400 ms that follow over 1,024 ends. [The figures](takeover-gap.md). |
 | Equal IDs with a late own claim | Fixed | `TestEqualIDsRestartOnceIfTheClaimOfTheWaitingOriginIsLate` |
-| A backlog of ends restarts their origin's other names | Fixed for up to 1,024 remaining names; else open | `TestBacklogOfEndsRestartsNoNameOfTheirOrigin`, `TestBacklogOfEndsLeavesNoObsoleteLease`. Open: `TestBacklogOfEndsRestartsNoNameOfTheirLargeOrigin`. |
+| A backlog of ends restarts their origin's other names | Fixed for up to 1,024 remaining names, but for early cuts (5 of 27 runs, 8 of 8 before); else open | `TestBacklogOfEndsRestartsNoNameOfTheirOrigin`, `TestBacklogOfEndsLeavesNoObsoleteLease`. Open: `TestBacklogOfEndsRestartsNoNameOfTheirLargeOrigin`. |
 | A plain viewer at `moq-relay` loses a group at a repeated announcement | Fixed if `moq-relay` keeps its border; otherwise open | `TestGroupsKeepTheirTimesWhenAnExternalRelayReplacesItsSubscription`. 4 of 8 runs before and 0 of 16 after; with a change of borders 4 of 8 and 7 of 16. [Entry](bugs/repeated-announcement-skips-a-group.md) |
 | `versions`, lead of a v1 relay under a listed name | Fixed | `TestRelayOfV1ReplacesAnExternalRelayUnderItsName`. [Entry](bugs/relay-of-v1-under-an-external-name.md) |
 | A standby behind an external relay; `versions` 2, the only route | Open | One fix of each was built and discarded, because it restarts live names. [Entry](border-announcements.md#what-remains) |
