@@ -39,7 +39,7 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K93 | One cause is fixed; the others are open | 1100009820: `TestSnapshotCrossesALineWithoutARoundTripPerLink`. 1300028188 and 1200051777 are on paths at the hop limit, as in K90. In 1200083764 relays of 0.3 delay a snapshot by 1 s, twice. 220302415 and 1400000009 pass with 200 run seeds each, and 1200035205 with its own. |
 | K94 | Open, not attempted | `TestAnnouncementIsTimelyAfterExtremeRateDecrease` |
 | `core` 8 | Fixed (the undone fix is restored) | `TestTableIsNotCompleteBehindAReleaseThatHasJustStarted`. Its case on real processes was not run again. |
-| The new families and 200,000 schedules | Families done; 36,562 schedules run | On 0.4, `standby-restarts`, `standby-partitions` and `slow-subscribers` fail in 5, 3 and 4 of 16 schedules. The sweep was at 6201c433, before the move marks: 28,120 of current relays had 3 failures, all of `ranks` and fixed since; 4,932 with 0.4 had 3, each with origin and receiver on 0.4; 3,510 with 0.3 had none. No sweep ran on the final code. |
+| The new families and 200,000 schedules | Open: 6 of 165,000 fail | On 0.4, `standby-restarts`, `standby-partitions` and `slow-subscribers` fail in 5, 3 and 4 of 16 schedules. The sweep was at 6201c433, before the move marks: 28,120 of current relays had 3 failures, all of `ranks` and fixed since; 4,932 with 0.4 had 3, each with origin and receiver on 0.4; 3,510 with 0.3 had none. [The last sweep](final-check.md#simulated-schedules) is of the final code. |
 | `announcements` 3 | Fixed | `TestStartsAndEndsAlternateAndConvergeWithAnyBacklog` (moq-lite-04 to 07, leased, MoQT, events); `takeover-during-initial-table` and `takeover-behind-queued-starts` pass |
 | `history` 3 | Fixed | `TestWatchStartsNoHeldPublicationOnEvidenceFromBeforeALaterEnd`, `TestWatchReplacesAPublicationOnlyOnEvidenceFromAfterItsEnd`; `watch-reappearance` passes |
 | K9, K99 | Fixed | `TestTakeoverStartsNoNameWhosePublishersLeftBeforeItsEnd`, `TestTakeoverStartsNoNameAfterBothDepartures`; `k9-takeover-after-departures` passes. Relays of 0.3 and 0.4 keep the defect for their own subscribers (allowance `release-takeover`). |
@@ -312,14 +312,15 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | `review` C: the mutex | Open, not attempted | No expected-failure test yet |
 | New: a round of bulk work delays the ends of a partition | Fixed | `TestRoundsAreShortBeforeAPartitionExpires`, `TestBulkWorkBeforeAPartitionExpiresDelaysNoEnd` |
 | K4, K64, K85, K96 | Open, not attempted | Their runs were not repeated. |
-| K22, K48, K54 | Not reproduced | Their records no longer exist. [The last soaks](final-check.md) check the same promises. |
+| K22 | Open, not attempted | Its records no longer exist, and [the last soaks](final-check.md#soaks) have untraced failures of the same kinds. |
+| K48, K54 | Not reproduced | Those soaks, of about an hour in all, had no unmarked repeated frame, and no silent loss among current relays on cores that were not saturated. |
 | K34 | Not reproduced | As #139 |
 | K42 | Not reproduced | Five rollouts of 600 relays, one of them from 0.3 and one with its rollback, lost and repeated no frame. |
 | K56 | Open, not attempted | No trigger is known, so it has no test. |
 | K58 | Open, not attempted | No test. Chromium was not run with many connections. |
 | K79 | Open, a missing feature | It stays refused: `TestLite07RefusesWhatTheMeshLacks` |
 | K81 | Open, not attempted | No container or pod was run. |
-| K83 | Open, reproduced, no fix attempted | [The runs](final-check.md#at-600-relays) |
+| K83 | Not reproduced on a machine with all its CPU time; otherwise open | Each of the three passed [one run](final-check.md#at-600-relays) there. Two had late starts on a contended one. |
 | K21 | Open, reproduced, no fix attempted | 2 of 135 sessions with echoes and 3 of 135 without (seeds 61 to 63); `TestPublisherWhoseFramesExceedItsUplinkKeepsItsNames`, intermittent |
 | K59 | Open, not run at its size | One run with 18,750 connections (`--cores 3`, on 8 cores) finished in 49 s without a failed dial or a restart. 50,000 were not run. No test. |
 | K60 | Open, reproduced, no fix attempted | `TestClientOfAnUnansweringAddressOpensFewSourcePorts`: 140 ports in 25 s. They are the probes, one per 150 ms, that find a live backend or a restarted relay within a lease. |
@@ -380,6 +381,7 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | Seed 88003366 of `moves` (false end) | Open, not attempted | Its cause was not found, and 1 of 1,000 run seeds repeats it. No test. |
 | A rollback after a scale-in deploys the removed relay; a move to 0.4 undoes a takeover | Open, not attempted | No test |
 | Leads of `record` (last): a superseded track with nil; a lost last frame with a nil `Shutdown`; a hang beside 0.3 | Open, not attempted | Seen only in soaks. A directed case did not reproduce the first. No test. |
+| Untraced failures of [the last soaks and schedules](final-check.md) | Open, not attempted | No test |
 | Regressions of these fixes: a false success of `Shutdown`, a drain of 15 s, false errors behind `moq-relay`, a successor 5 s late in `events` | Fixed, the first by undoing its change | Their cases pass. |
 | A session within its limit is closed for a later one | Fixed | `TestSessionWithinTheLimitDoesNotBecomeExcess` |
 | A restarted origin refuses established names if another tenant returns first | Fixed | `TestRestartedOriginAdmitsThePreviousNamesOfATenantThatReturnsLate`: 33 of 60 runs in virtual time before. Real processes were not run. |
