@@ -397,7 +397,7 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | Two relays keep a log of disputed location (simulation) | Open; nothing tried | `TestRelaysForgetALogWhoseLocationIsDisputed`; [entry](bugs/disputed-location-keeps-a-log.md) |
 | A refusal after a move hides a takeover | Fixed | `TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped`; [entry](bugs/ignored-notice-hides-a-takeover.md) |
 | A failback of over 256 clients hides a viewer | Fixed, at the cost of a needless error for a merged viewer that changes its relay | `TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter`; [entry](bugs/large-audience-hides-a-notice.md) |
-| A drain ends before 0.3 has the last frame | Fixed | `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`; [entry](bugs/drain-ends-before-the-release-has-all.md) |
+| A drain ends before 0.3 has the last frame | Open after an attempt, and rarer | `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`; [entry](bugs/drain-ends-before-the-release-has-all.md) |
 | A withdrawal misses a writer that has moved | Fixed, unless the previous origin runs and has dropped the log | `TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover` |
 | An assumed end behind 0.3 discards later frames | Fixed at the cache; open for a viewer that has taken that end | `TestAssumedDepartureHidesNoObject`; [entry](bugs/assumed-end-discards-later-objects.md). Open: `TestAssumedEndOfAMovedLogHidesNoObject` |
 | An offer lacks an object in flight (simulation) | Fixed | `TestOriginAwaitsAnObjectInFlightThatTheOfferLacks` |
