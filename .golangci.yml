@@ -5,6 +5,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -15,7 +16,15 @@ linters:
     - unparam
     - usetesting
     - wastedassign
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use bubble.RunTest, since .ci/run tests this package with the race detector on several processors
   exclusions:
+    rules:
+      - linters: [forbidigo]
+        path-except: ^internal/(auth|clientcli|external|memoryguard|moqclient|quota|relay|transport)/
     presets:
       - std-error-handling
 formatters:

@@ -5,11 +5,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 func buildExpiringToken(subject, put string, lifetime time.Duration) string {
@@ -29,7 +30,7 @@ func TestSessionEndsAtTheExpiryOfItsLastValidToken(t *testing.T) {
 		"other subject": {"bob", "a", time.Hour, time.Minute, `subject "bob", expected "alice"`},
 		"expired":       {"alice", "a", -time.Hour, time.Minute, "expired"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			authenticator, startTime, duration := NewAuthenticator(Policy{Keys: testKeys}, nil), time.Now(), make(chan time.Duration)
 			grant, err := authenticator.AuthenticateURL("/", buildExpiringToken("alice", "a", time.Minute))
 			require.NoError(t, err)
@@ -47,7 +48,7 @@ func TestRenewalWithAnEarlierExpiryReplacesTheKeyAndTheExpiry(t *testing.T) {
 		func() string { return buildExpiringToken("", "a", 24*time.Hour) },
 		func() string { return buildToken(`{"put":"a"}`) },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			newSecret, expiry, expiryTimes := []byte(strings.Repeat("n", minSecretBytes)), time.Now().Add(time.Hour), make(chan time.Time)
 			newKey := buildKey("", "", newSecret)
 			authenticator := NewAuthenticator(Policy{Keys: KeySet{testKeys[0], newKey}}, nil)
@@ -65,7 +66,7 @@ func TestRenewalWithAnEarlierExpiryReplacesTheKeyAndTheExpiry(t *testing.T) {
 }
 
 func TestRenewedGrantDependsOnTheNewKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		newSecret := []byte(strings.Repeat("n", minSecretBytes))
 		newKey, hasExpired := buildKey("", "", newSecret), atomic.Bool{}
 		authenticator := NewAuthenticator(Policy{Keys: KeySet{testKeys[0], newKey}, AnonymousGet: []string{""}}, nil)

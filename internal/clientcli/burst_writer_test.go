@@ -3,10 +3,11 @@ package clientcli
 import (
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 // recordedWrites has one element for each call of Write.
@@ -18,7 +19,7 @@ func (r recordedWrites) Write(data []byte) (int, error) {
 }
 
 func TestBurstWriterDelaysOnlyTheWritesThatFollowAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		writes, startTime := make(recordedWrites, 3), time.Now()
 		w := newBurstWriter(writes)
 		for _, line := range []string{"a", "b", "c"} {

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 // recordingTrack accepts frameLimit frames.
@@ -53,7 +53,7 @@ func TestLineProducerReportsAnOversizedLine(t *testing.T) {
 }
 
 func TestSyntheticFramesFollowTheFlags(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		track := &recordingTrack{frameLimit: 5}
 		flags := PublishFlags{FrameInterval: time.Second, FrameBytes: 26, GroupFrames: 2}
 		require.ErrorIs(t, flags.produceSyntheticFrames(t.Context(), track), client.ErrTrackClosed)
@@ -102,7 +102,7 @@ func TestPrintedLinesAreCountedAndFreeOfControlCharacters(t *testing.T) {
 }
 
 func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		reader, output := io.Pipe()
 		defer reader.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -116,7 +116,7 @@ func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
 
 func TestLineGroupsFitAnExternalRelayAndACache(t *testing.T) {
 	for lineBytes, expectedStarts := range map[int][]int{4: {8192, 16384}, 1024: {4096, 8192, 12288, 16384}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			const lineCount = 20_000
 			result, track := make(chan error, 1), &recordingTrack{frameLimit: lineCount}
 			produce := startLineProducer(strings.NewReader(strings.Repeat(strings.Repeat("x", lineBytes)+"\n", lineCount)), result, new(atomic.Bool))

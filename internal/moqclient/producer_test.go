@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -33,7 +33,7 @@ func readLog(publisher *Publisher) (events []media.Event) {
 }
 
 func TestNextCallOfAProducerContinuesTheGroupNumbers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		publisher := NewPublisher()
 		defer publisher.StopTimers()
 		require.NoError(t, publisher.Publish(func(_ context.Context, track *TrackWriter) error {
@@ -58,7 +58,7 @@ func TestNextCallOfAProducerContinuesTheGroupNumbers(t *testing.T) {
 }
 
 func TestOversizedFrameIsReportedToItsWriterAndItsViewer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		publisher := NewPublisher()
 		defer publisher.StopTimers()
 		require.NoError(t, publisher.Publish(func(_ context.Context, track *TrackWriter) error {

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -56,14 +56,14 @@ func announceTable(t *testing.T, hasGoaway bool) (session *Session, startCount, 
 }
 
 func TestTableWhoseLeasesAreRunningOutWaitsForNoConfirmation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		_, startCount, _ := announceTable(t, false)
 		require.EqualValues(t, firstWindowStarts, startCount.Load())
 	})
 }
 
 func TestLargeTableWaitsForTheRelayAndItsEndsDoNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, startCount, endCount := announceTable(t, true)
 		require.EqualValues(t, firstGoawayWindowStarts, startCount.Load())
 		session.publisher.Unpublish("0")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 var defaults = config.NewSettings().Limits
@@ -52,7 +53,7 @@ func TestDefaultsBoundNamesAndTheirBytesPerSessionAndCredential(t *testing.T) {
 		100:  {{200_000, "max-session-broadcasts"}, {200_000, "max-session-broadcasts"}, {0, "credential-publish-factor"}},
 		1024: {{24_576, "max-session-name-mib"}, {24_576, "max-session-name-mib"}, {0, "credential-publish-factor"}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			ledger, freeRecordCount := NewLedger(defaults), defaults.MaxBroadcasts
 			actual := make([]result, len(expected))
 			for index := range actual {
@@ -67,7 +68,7 @@ func TestDefaultsBoundNamesAndTheirBytesPerSessionAndCredential(t *testing.T) {
 
 func TestReconnectionGainsNoNewBurst(t *testing.T) {
 	for nameBytes, expectedSeconds := range map[int]float64{10: 40, 1024: 30} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			ledger, startTime := NewLedger(defaults), time.Now()
 			for range 12 { // What exceeds the credential's burst runs at its rate.
 				session, freeRecordCount := openSession(t, ledger, "a"), math.MaxInt32
@@ -85,7 +86,7 @@ func TestReconnectionGainsNoNewBurst(t *testing.T) {
 }
 
 func TestMoveOfAllThatACredentialMayHoldDoesNotWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ledger := NewLedger(defaults)
 		for range defaults.CredentialPublishFactor {
 			session := openSession(t, ledger, "a")
@@ -130,7 +131,7 @@ func TestLargestSettingsDoNotOverflow(t *testing.T) {
 }
 
 func TestEveryRefusalIsCountedAndFewAreLogged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ledger, logCount := NewLedger(defaults), 0
 		for range 1000 {
 			if ledger.CountRefusal(ReasonHandshakes) {

@@ -2,15 +2,16 @@ package quota
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 func TestOneCredentialAtEveryRelayLeavesRoomInTheTable(t *testing.T) {
 	const relayCount, capacity = 19, 100_000
 	for _, stepSize := range []int{10, capacity} { // In turns, and one relay after the other.
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			table := TableUsage{Capacity: capacity, FreeCount: capacity, RelayCount: relayCount}
 			var sessions []*Session
 			for range relayCount {

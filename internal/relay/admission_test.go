@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 // startSubscriptions requests subscriptionCount subscriptions at once, and returns the count of admitted ones.
@@ -32,7 +34,7 @@ func startSubscriptions(ctx context.Context, admission *admissionLimiter, subscr
 
 // runInVirtualTime runs test, and then waits for the CPU monitor's probes to stop.
 func runInVirtualTime(t *testing.T, test func(t *testing.T)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		test(t)
 		time.Sleep(time.Second)
 	})

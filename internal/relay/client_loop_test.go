@@ -4,7 +4,6 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/quota"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientlisten"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
@@ -54,7 +54,7 @@ func (c *reportCounter) Write(data []byte) (int, error) {
 }
 
 func TestLeaseReportsOfASessionSharePackets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const streamCount, intervalCount = 50, 4
 		core, link := nodetest.NewMesh(t, 1).Relays[0], transporttest.NewPeerLink(t, transporttest.Options{Delay: time.Millisecond})
 		core.Publish("room/live")

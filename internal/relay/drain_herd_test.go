@@ -3,11 +3,11 @@ package relay
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -34,7 +34,7 @@ func TestDrainLastsWhileAHerdIsLeaving(t *testing.T) {
 		"ordinary churn":   {0, 0, 50 * time.Millisecond, startDelay},
 		"slow destination": {clientCount, 10 * time.Millisecond, 0, maxProlongedDuration},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			startTime, clients := time.Now(), make([]*client, clientCount)
 			for index := range clients {
 				timeout := time.Duration(min(index+1, test.herdSize))*test.herdInterval + time.Duration(max(index+1-test.herdSize, 0))*test.tailInterval
@@ -60,7 +60,7 @@ func TestDrainWaitsForAHerdOfGoClientsThatShowsLate(t *testing.T) {
 		"churn":                  {transport.ProtocolClient, 100 * time.Millisecond, maxMoveDuration + herdTimeout},
 		"churn of other clients": {transport.ProtocolV1, 100 * time.Millisecond, maxMoveDuration},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			startTime, clients := time.Now(), make([]*client, clientCount)
 			for index := range clients {
 				ctx, cancel := context.WithTimeout(t.Context(), firstDepartureDelay+time.Duration(index)*test.interval)

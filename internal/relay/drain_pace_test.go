@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 func TestClientsThatReportNoMovesAreAskedAtTheRateOfTheCores(t *testing.T) {
 	const coreCount, clientCount = 2, moveWindowSize + 4000
 	for timeout, expected := range map[time.Duration]time.Duration{maxGoawayDelay: 4000 * moveCost / coreCount, time.Second: time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			moves, startTime := newMoveWindow(coreCount), time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()

@@ -3,12 +3,12 @@ package relay
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 const herdSessionCount = 600
@@ -43,7 +43,7 @@ func addByteReader(l *clientLoop, credential string, input []byte, onInput func(
 func TestShortInputWaitsForLittleOfAHerd(t *testing.T) {
 	maxWaitedBytes := map[string]int{"one credential": maxChunkBytes, "own credentials": herdSessionCount * minInputBytes}
 	for description, getCredential := range herdCredentials {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			l, input, herdBytes, waitedBytes := &clientLoop{wake: func() {}}, make([]byte, 2*maxChunkBytes), 0, -1
 			for index := range herdSessionCount {
 				addByteReader(l, getCredential(index), input, func(byteCount int, _ bool) { herdBytes += byteCount })
@@ -60,7 +60,7 @@ func TestShortInputWaitsForLittleOfAHerd(t *testing.T) {
 // The names of a session have no evidence from its first input until its backlog has ended.
 func TestHerdOfNewPublishersIsReadAFewSessionsAtATime(t *testing.T) {
 	for description, getCredential := range herdCredentials {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			l, input, herdBytes, maxWaitedBytes := &clientLoop{wake: func() {}}, make([]byte, 3*maxChunkBytes), 0, 0
 			for index := range herdSessionCount {
 				firstBytes := -1
@@ -100,7 +100,7 @@ func TestOutputWaitsForLittleOfAHerd(t *testing.T) {
 
 func TestInputIsOverdueOnlyAfterALongWaitForAdmission(t *testing.T) {
 	for wait, expected := range map[time.Duration]bool{timing.Tick: false, 2 * timing.Tick: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			l, isOverdue := &clientLoop{wake: func() {}}, !expected
 			var r *byteReader
 			r = addByteReader(l, "herd", make([]byte, 2*minInputBytes), func(int, bool) { isOverdue = r.readable.owner.isInputOverdueLocked() })

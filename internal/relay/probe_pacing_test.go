@@ -2,12 +2,12 @@ package relay
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 func (f *pingFixture) setClientCount(clientCount int) {
@@ -17,7 +17,7 @@ func (f *pingFixture) setClientCount(clientCount int) {
 }
 
 func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const clientCount = 400
 		f := newPingFixture(t)
 		r, now := f.client.relay, f.mesh.Now
@@ -39,7 +39,7 @@ func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
 }
 
 func TestStallsBetweenQuickRoundsDoNotSpreadTheProbes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		f.setClientCount(250)
 		for range 12 {

@@ -2,12 +2,12 @@ package relay
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 // runProbeTicks probes publisherCount publishers at probeCost each.
@@ -54,7 +54,7 @@ func TestProbesAreSpreadOnlyWhileCPUTimeIsShort(t *testing.T) {
 }
 
 func TestPublishersThatNoLongerAnswerDoNotKeepTheRelayFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		f.setClientCount(2 * minAdmittedPublishers)
 		for _, f.isAnswering = range []bool{true, false} {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -69,7 +69,7 @@ func (f *pingFixture) runTicks(tickCount int) {
 }
 
 func TestLateAnswersCauseNoFurtherProbes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		f.isAnswering, f.probeCount = false, 0
 		f.runTicks(8)
@@ -78,7 +78,7 @@ func TestLateAnswersCauseNoFurtherProbes(t *testing.T) {
 }
 
 func TestEvidenceDoesNotOvertakeABacklogOfAnnouncements(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		publication, backlogAt := f.mesh.Relays[0].FindAnnounced("live"), f.mesh.Now
 		require.Equal(t, backlogAt-timing.Tick, publication.GetHeardAt())
@@ -95,7 +95,7 @@ func TestEvidenceDoesNotOvertakeABacklogOfAnnouncements(t *testing.T) {
 // Ping answers do not count during a backlog, because the relay does not know whether that has an end.
 func TestBacklogOfStartsEndsNoBroadcastOfItsSession(t *testing.T) {
 	var violation error
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		f.client.evidence.input.stream = &memoryStream{input: v1.AppendAnnounce(nil, true, []byte("other"), nil)}
 		f.client.evidence.input.readable.isRaised.Store(true)
@@ -107,7 +107,7 @@ func TestBacklogOfStartsEndsNoBroadcastOfItsSession(t *testing.T) {
 }
 
 func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		others := newPingFixture(t)
 		others.client.relay = f.client.relay
@@ -130,7 +130,7 @@ func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 
 func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
 	for backlogBytes, isDeferred := range map[int]bool{256: false, minLongBacklogBytes: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			f := newPingFixture(t)
 			peer := f.mesh.AddRelay(node.Config{})
 			f.mesh.AddLink(0, 1, false)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -31,7 +32,7 @@ func (s creditSession) OpenStream(ctx context.Context) (transport.Stream, error)
 }
 
 func TestSubscriptionsLeaveTheNewestStreamForListings(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		credit, subscriptions, listings := make(chan int), make(chan int, 8), make(chan int, 8)
 		session := newReservingSession(creditSession{credit: credit})
 		openStreams := func(count int, openStream func(context.Context) (transport.Stream, error), numbers chan int) {

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/quota"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -23,7 +23,7 @@ func (slowOutputStream) QueueOutput([]byte, bool) error {
 }
 
 func TestScanStepsThatFillTheirPhaseDoNotStarveLiveOutput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		core := nodetest.NewMesh(t, 1).Relays[0]
 		l := &clientLoop{relay: &Relay{node: core.Node, pendingOutputs: map[*announceWriter]timing.Time{}}}
 		addWriter := func(isScanning bool) *announceWriter {

@@ -5,18 +5,15 @@ package virtualnet
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/cpuload"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 // settleDuration exceeds every timeout that can outlast the cleanup of a test. A bubble's clock stops at its end.
 const settleDuration = 5 * time.Minute
-
-// limitProcessors applies while a bubble runs. Only the race detector needs it.
-var limitProcessors = func() (restore func()) { return func() {} }
 
 func init() { clientquic.OpenSocket = OpenSocket }
 
@@ -24,10 +21,9 @@ func init() { clientquic.OpenSocket = OpenSocket }
 // It keeps cores busy, so a test that calls it must not be parallel if its package has tests in real time.
 func RunTest(t *testing.T, run func(t *testing.T)) {
 	t.Helper()
-	defer limitProcessors()()
 	startTime := time.Now() // Publication IDs, tokens and certificates depend on the date.
 	var inner *testing.T
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		inner = t
 		time.Sleep(time.Until(startTime))
 		t.Cleanup(func() { time.Sleep(settleDuration) })

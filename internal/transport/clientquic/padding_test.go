@@ -3,18 +3,18 @@ package clientquic_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 )
 
 func TestPingNeedsNeitherDatagramsNorUnidirectionalStreams(t *testing.T) {
 	for _, resetsUnknownStreams := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			link := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond, DelayStep: time.Nanosecond, MaxGroupStreams: 3})
 			if resetsUnknownStreams {
 				go func() {

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
@@ -22,7 +22,7 @@ func TestPingDatesAClientNoLaterThanItsLastPacket(t *testing.T) {
 	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond, 750 * time.Millisecond} {
 		for cutDelay := 5 * time.Second; cutDelay < 5*time.Second+tickInterval; cutDelay += 49 * time.Millisecond {
 			t.Run(fmt.Sprint(roundTrip, " cut after ", cutDelay), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.RunTest(t, func(t *testing.T) {
 					// As on a real path, successive samples of the round trip differ.
 					link := transporttest.NewLink(t, transporttest.Options{Delay: roundTrip / 2, DelayStep: time.Nanosecond})
 					cutTime := time.Now().Add(cutDelay)

@@ -4,11 +4,12 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 // scriptedConnection has the input that a test gives it.
@@ -22,7 +23,7 @@ type scriptedConnection struct {
 
 // runAfterRoundTrip calls test in virtual time, on a connection that has completed two round trips.
 func runAfterRoundTrip(t *testing.T, test func(*testing.T, *scriptedConnection)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := &scriptedConnection{}
 		c.SessionContext = t.Context()
 		c.SendProbe = func() {

@@ -3,14 +3,15 @@ package peerquic
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 func TestDialReturnsAfterTheSessionThatThePeerDialedEarlier(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const roundTrip = 400 * time.Millisecond
 		path := startPath(t, 0, pathProperties{roundTrip: roundTrip})
 		earlier, later := path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
@@ -56,7 +57,7 @@ func (p *simulatedPath) startHandshakeFlood(t *testing.T, target *Endpoint, prot
 func TestLinkFormsDuringAHandshakeFlood(t *testing.T) {
 	for name, answersRetry := range map[string]bool{"forged source": false, "real source": true} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				path := startPath(t, 0, pathProperties{roundTrip: floodRoundTrip})
 				listener := path.startEndpoint(t, "198.51.100.1")
 				path.startHandshakeFlood(t, listener, transport.ProtocolV2, answersRetry)
@@ -80,7 +81,7 @@ func TestLibraryPeerLinksDuringAHandshakeFlood(t *testing.T) {
 }
 
 func TestFailedHandshakesAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: floodRoundTrip})
 		listener := path.startEndpoint(t, "198.51.100.1")
 		path.startHandshakeFlood(t, listener, "unknown protocol", true)
@@ -91,7 +92,7 @@ func TestFailedHandshakesAreBounded(t *testing.T) {
 func TestResetIsSentDuringAFloodAndAfterARenewal(t *testing.T) {
 	for _, trigger := range []string{"flood", "renewal"} {
 		t.Run(trigger, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				path := startPath(t, 0, pathProperties{roundTrip: 80 * millisecond})
 				options := createOptions(t, path.authority, "restarted")
 				options.Socket = path.openSocket("198.51.100.1")

@@ -8,13 +8,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	quicgo "github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
@@ -62,7 +62,7 @@ func runWithLibrary(t *testing.T, properties pathProperties, test func(t *testin
 	for name, isLibraryDialer := range map[string]bool{"library dials": true, "library listens": false} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *runCount {
-				synctest.Test(t, func(t *testing.T) { test(t, startPath(t, seed, properties), isLibraryDialer) })
+				bubble.RunTest(t, func(t *testing.T) { test(t, startPath(t, seed, properties), isLibraryDialer) })
 			}
 		})
 	}

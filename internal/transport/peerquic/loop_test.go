@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -20,7 +21,7 @@ type loopPair struct {
 }
 
 func runLoopPair(t *testing.T, properties pathProperties, test func(*testing.T, loopPair)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		pair := loopPair{path: startPath(t, 0, properties)}
 		dialer, listener := pair.path.startEndpoint(t, "192.0.2.1"), pair.path.startEndpoint(t, "198.51.100.1")
 		for _, endpoint := range []*Endpoint{dialer, listener} {
@@ -32,7 +33,7 @@ func runLoopPair(t *testing.T, properties pathProperties, test func(*testing.T, 
 }
 
 func TestHandlerRunsAtItsTimeAndAfterWake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		endpoint := startPath(t, 0, pathProperties{}).startEndpoint(t, "192.0.2.1")
 		startTime, callTimes := time.Now(), make(chan time.Duration, 8)
 		go endpoint.RunLoop(func() time.Time {
@@ -110,7 +111,7 @@ func TestMessagesAreDivertedByPrefix(t *testing.T) {
 }
 
 func TestDeferredHandshakeCompletesAfterTheDeferral(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{})
 		dialer, listener := path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1")
 		endTime := time.Now().Add(time.Second)

@@ -201,6 +201,6 @@ func TestMediaKeepsItsRateWithExtremeJitter(t *testing.T) {
 		if percent := results.getMedian("delivered percent"); percent < 90 {
 			violation = fmt.Errorf("the link delivered %.0f%% of the media, expected at least 90%%", percent)
 		}
-		testsupport.ExpectFailure(t, violation)
+		testsupport.ExpectIntermittentFailure(t, violation)
 	})
 }

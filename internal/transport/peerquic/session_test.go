@@ -16,6 +16,7 @@ import (
 	"github.com/quic-go/quic-go/testutils/simnet"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
@@ -23,7 +24,7 @@ import (
 
 func TestOneByteWriteDetectsRestartedPeer(t *testing.T) {
 	for _, isDialerRestarted := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			path := startPath(t, 0, pathProperties{roundTrip: 80 * millisecond})
 			options := createOptions(t, path.authority, "restarted")
 			options.Socket = path.openSocket("198.51.100.1")
@@ -50,7 +51,7 @@ func TestOneByteWriteDetectsRestartedPeer(t *testing.T) {
 }
 
 func TestSilentSessionSendsNothingAndEndsAfterIdleTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: 20 * millisecond})
 		session, _ := connectEndpoints(t, path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1"))
 		time.Sleep(time.Second)
@@ -110,7 +111,7 @@ func TestFortyThousandBroadcastsOfFourTracksFitOneLink(t *testing.T) {
 
 func TestHundredPeersConnectInOneRoundTripAndAHalf(t *testing.T) {
 	const dialerCount = 100
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: 100 * millisecond})
 		gateway, startTime := path.startEndpoint(t, "198.51.100.1"), time.Now()
 		for index := range dialerCount {
@@ -141,7 +142,7 @@ func (s *rebindingSocket) WriteTo(packet []byte, address net.Addr) (int, error) 
 }
 
 func TestAddressChangeKeepsCongestionController(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: 150 * millisecond})
 		socket := &rebindingSocket{SimConn: path.openSocket("198.51.100.1"), path: path, reboundAddress: &net.UDPAddr{IP: net.IP{198, 51, 100, 1}, Port: 5000}}
 		path.AddNode(socket.reboundAddress, socket.SimConn)
@@ -195,7 +196,7 @@ func TestDeadlinesInterruptBlockedCallsAndLoseNoData(t *testing.T) {
 }
 
 func TestAbandonedHandshakesAreBoundedAndDoNotBlockAPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: 20 * millisecond})
 		listener, dialer, socket := path.startEndpoint(t, "198.51.100.1"), path.startEndpoint(t, "192.0.2.1"), path.openSocket("192.0.2.2")
 		go func() {

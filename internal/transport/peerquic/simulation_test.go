@@ -4,17 +4,18 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/quic-go/quic-go/testutils/simnet"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -160,7 +161,9 @@ func (l *simulatedLink) Write(data []byte) (int, error) {
 
 // runLink calls test in virtual time, on a link whose data stream has priority.
 func runLink(t *testing.T, seed int, properties pathProperties, priority transport.Priority, test func(*testing.T, *simulatedLink)) {
-	synctest.Test(t, func(t *testing.T) {
+	// On several processors, packets of one instant draw their losses in any order, and the results of one seed vary widely.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	bubble.RunTest(t, func(t *testing.T) {
 		link := &simulatedLink{simulatedPath: startPath(t, seed, properties), progress: make(chan struct{}, 1)}
 		link.sender, link.receiver = connectEndpoints(t, link.startEndpoint(t, "192.0.2.1"), link.startEndpoint(t, "198.51.100.1"))
 		heartbeats, err := link.sender.OpenSendStream(t.Context())

@@ -4,11 +4,11 @@ import (
 	"context"
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
@@ -18,7 +18,7 @@ const burstStreamCount = 40_000
 
 // runSessionPair calls test in virtual time, with both ends of a session.
 func runSessionPair(t *testing.T, test func(t *testing.T, path *simulatedPath, sender, receiver transport.PeerSession)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: 20 * millisecond})
 		sender, receiver := connectEndpoints(t, path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1"))
 		test(t, path, sender, receiver)

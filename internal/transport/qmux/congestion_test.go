@@ -7,13 +7,13 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -65,7 +65,7 @@ func (c *scriptedClient) handleFrames(handleFrame func(frame)) {
 }
 
 func TestPingsDoNotCloseACongestedSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := acceptScriptedClient(t, unlimitedParameters, nil)
 		client.readFrame()
 		go func() { _ = client.conn.Ping(t.Context()) }() // The client reads no pong.
@@ -76,7 +76,7 @@ func TestPingsDoNotCloseACongestedSession(t *testing.T) {
 }
 
 func TestOmittedPongsDoNotStopLaterPings(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var pingCount atomic.Int64
 		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return pingCount.Add(1)%2 == 0 })
 		go client.handleFrames(func(frame) {})
@@ -89,7 +89,7 @@ func TestOmittedPongsDoNotStopLaterPings(t *testing.T) {
 
 // The client leaves while its TCP buffer holds 6 s of frames, which its close follows.
 func TestLeaseOfAClientThatHasLeftRunsFromItsLastQueuedFrame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const maxEndDelay = 5 * time.Second
 		leaveTime := time.Now().Add(time.Second)
 		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return time.Now().Before(leaveTime) })
@@ -112,7 +112,7 @@ func TestLeaseOfAClientThatHasLeftRunsFromItsLastQueuedFrame(t *testing.T) {
 
 func TestOnlyAPromptPongCountsAsAShortPacket(t *testing.T) {
 	for pongDelay, expectedShortCount := range map[time.Duration]uint64{time.Millisecond: 1, 400 * time.Millisecond: 0, 2 * time.Second: 0} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			var pingCount atomic.Int64
 			session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool {
 				if pingCount.Add(1) > 1 {
@@ -136,7 +136,7 @@ func TestOnlyAPromptPongCountsAsAShortPacket(t *testing.T) {
 }
 
 func TestFramesWaitWhileTheScriptOfAPublisherIsBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := acceptScriptedClient(t, unlimitedParameters, nil)
 		var isBusy atomic.Bool
 		var receivedBytes atomic.Int64
@@ -169,7 +169,7 @@ func TestFramesWaitWhileTheScriptOfAPublisherIsBusy(t *testing.T) {
 
 // The client's output resumes at the first retransmission after the outage, as that of TCP does.
 func TestOutageLastsUntilTCPDeliversAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const outageDuration, firstRetransmissionTimeout = 2300 * time.Millisecond, 320 * time.Millisecond
 		outageTime := time.Now().Add(time.Second)
 		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool {
@@ -191,7 +191,7 @@ func TestOutageLastsUntilTCPDeliversAgain(t *testing.T) {
 
 // A burst fills the client's TCP buffer before the first ping, so every pong waits behind it.
 func TestFramesAreNoEvidenceBeforeTheFirstPong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return false })
 		go client.handleFrames(func(frame) {})
 		var aliveTime time.Time

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 const clientWindowBytes = 1 << 20
@@ -61,7 +62,7 @@ func sendCancelledGroups(t *testing.T, session *Session, groupCount int) {
 }
 
 func TestClientThatCancelsGroupsKeepsItsSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		sendCancelledGroups(t, (&cancellingClient{ignoresCancelledStreams: true}).startSession(t), 200)
 		time.Sleep(time.Second)
 	})
@@ -70,7 +71,7 @@ func TestClientThatCancelsGroupsKeepsItsSession(t *testing.T) {
 func TestCancelledGroupsDoNotRaiseTheLimitOfAClientThatStopsReading(t *testing.T) {
 	for _, isScriptBusy := range []bool{false, true} {
 		for groupCount := 20; groupCount < 32; groupCount++ {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.RunTest(t, func(t *testing.T) {
 				client := &cancellingClient{ignoresCancelledStreams: isScriptBusy}
 				session := client.startSession(t)
 				for range groupCount {
@@ -93,7 +94,7 @@ func TestCancelledGroupsDoNotRaiseTheLimitOfAClientThatStopsReading(t *testing.T
 // It stands both for @moq/qmux, which has ignored those bytes, and for a client that enforces its limit.
 func countBytesWithoutCredit(t *testing.T, subprotocol string) int64 {
 	var byteCount atomic.Int64
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		limited := unlimitedParameters
 		limited.maxData = clientWindowBytes
 		session, client := connectScriptedClient(t, subprotocol)
@@ -134,7 +135,7 @@ func TestClientOfAnEarlierDraftGetsNoMoreThanItsLimit(t *testing.T) {
 }
 
 func TestEndOfTheConnectionIsNoEndOfAStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		client.sendFrames(buildStreamFrame(0, 1))
 		stream, err := session.AcceptStream(t.Context())

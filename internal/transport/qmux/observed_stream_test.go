@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -35,7 +36,7 @@ func observeRequest(t *testing.T, windowBytes uint64) (*Session, *scriptedClient
 }
 
 func TestObservedStreamPassesItsInputAndThenItsEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		_, client, observed, takeCounts := observeRequest(t, 0)
 		client.sendFrames(frame{frameType: typeStream, data: []byte("abc"), isFin: true})
 		require.Equal(t, countingObserver{readableCount: 1}, takeCounts())
@@ -53,7 +54,7 @@ func TestTrackedOutputIsReportedOnceItHasBeenSentOrHasFailed(t *testing.T) {
 		"stop":   func(_ *Session, c *scriptedClient) { c.sendFrames(frame{frameType: typeStopSending}) },
 		"close":  func(s *Session, _ *scriptedClient) { s.Close(transport.CodeCancelled, "") },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			session, client, observed, takeCounts := observeRequest(t, 5)
 			require.NoError(t, observed.QueueOutput([]byte("abc"), false))
 			require.NoError(t, observed.QueueOutput([]byte("def"), true))

@@ -3,17 +3,18 @@ package qmux
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 )
 
 // The client reads nothing during a stall. Then it answers WebSocket pings, and QMux pings once its script runs.
 func TestWaitForRetransmissionsEndsWhenTheClientHasRead(t *testing.T) {
 	const stallDuration, scriptDelay = 1500 * time.Millisecond, time.Second
 	for _, subprotocol := range Subprotocols {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			session, client := connectScriptedClient(t, subprotocol)
 			client.sendFrames(frame{frameType: typeParameters, data: encodeParameters(unlimitedParameters)})
 			time.AfterFunc(stallDuration, func() {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -25,7 +26,7 @@ func requireClosedWithCode(t *testing.T, session *Session, expected transport.Er
 }
 
 func TestSenderWaitsForEachKindOfCredit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, parameters{maxData: 5, maxStreamDataUni: 3})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -56,7 +57,7 @@ func TestSenderWaitsForEachKindOfCredit(t *testing.T) {
 }
 
 func TestUrgentStreamIsSentFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, parameters{maxStreamDataUni: 100, maxStreamsUni: 3})
 		for _, priority := range []transport.Priority{transport.PriorityMedia, transport.PriorityAnnounce, transport.PriorityDefault} {
 			group, err := session.OpenSendStream(t.Context())
@@ -77,7 +78,7 @@ func TestUrgentStreamIsSentFirst(t *testing.T) {
 
 func TestFramesShareAMessageExceptInDraft00(t *testing.T) {
 	for _, subprotocol := range Subprotocols {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			_, client := connectScriptedClient(t, subprotocol)
 			client.sendFrames(frame{frameType: typeParameters})
 			client.sendFrames(frame{frameType: typePingRequest, value: 7}, frame{frameType: typePingRequest, value: 8})
@@ -89,7 +90,7 @@ func TestFramesShareAMessageExceptInDraft00(t *testing.T) {
 }
 
 func TestAbandonedStreamsReturnAllCreditAndState(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		for index := range uint64(20) { // Far beyond the initial credit of 4 streams and 1500 bytes.
 			streamID := index<<2 | streamIDUniBit
@@ -112,7 +113,7 @@ func TestAbandonedStreamsReturnAllCreditAndState(t *testing.T) {
 }
 
 func TestResetAfterFinKeepsTheData(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		client.sendFrames(frame{frameType: typeStream, streamID: 2, data: []byte("last"), isFin: true}, frame{frameType: typeResetStream, streamID: 2, value: 4})
 		group, err := session.AcceptReceiveStream(t.Context())
@@ -135,7 +136,7 @@ func TestProtocolViolationClosesTheSession(t *testing.T) {
 		"sent once":                      {{frameType: typeParameters}},
 		"unknown frame type 0x30":        {{frameType: 0x30}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			session, client := startSession(t, unlimitedParameters)
 			client.sendFrames(frames...)
 			incoming := client.readFrame()
@@ -148,7 +149,7 @@ func TestProtocolViolationClosesTheSession(t *testing.T) {
 }
 
 func TestOversizedMessageClosesTheWebSocket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		go func() {
 			_ = client.conn.Write(context.Background(), websocket.MessageBinary, make([]byte, maxReceivedMessageBytes+1))
@@ -159,7 +160,7 @@ func TestOversizedMessageClosesTheWebSocket(t *testing.T) {
 }
 
 func TestWebSocketCloseIsANormalClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		require.NoError(t, client.conn.Close(websocket.StatusGoingAway, ""))
 		<-session.Done()
@@ -168,7 +169,7 @@ func TestWebSocketCloseIsANormalClose(t *testing.T) {
 }
 
 func TestClientThatNeverReadsIsClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		pings := make([]frame, 1000)
 		for index := range pings {
@@ -183,7 +184,7 @@ func TestClientThatNeverReadsIsClosed(t *testing.T) {
 }
 
 func TestSilentClientFailsPingAndTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		start := time.Now()
 		session, client := startSession(t, unlimitedParameters)
 		synctest.Wait()
@@ -201,7 +202,7 @@ func TestSilentClientFailsPingAndTimesOut(t *testing.T) {
 }
 
 func TestPongsKeepAnIdleSessionOpen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		client.conn.CloseRead(t.Context())
 		time.Sleep(10 * testConfig.IdleTimeout)
@@ -211,7 +212,7 @@ func TestPongsKeepAnIdleSessionOpen(t *testing.T) {
 }
 
 func TestPingIgnoresMessagesThatWaitedSinceBeforeTheCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		synctest.Wait()
 		go func() { _, _ = io.Copy(io.Discard, client.pipe) }() // The client has left, and answers nothing.
@@ -227,7 +228,7 @@ func TestPingIgnoresMessagesThatWaitedSinceBeforeTheCall(t *testing.T) {
 func TestClientThatOnlySendsReceivesAFrameWithinItsIdleTimeout(t *testing.T) {
 	const idleTimeout = 12 * time.Second
 	for _, subprotocol := range Subprotocols {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			_, client := connectScriptedClient(t, subprotocol)
 			client.sendFrames(frame{frameType: typeParameters, data: []byte{idleTimeoutParameterID, 2, 0x6e, 0xe0}}) // 12,000 ms.
 			arrivalTimes := make(chan time.Time, 100)
@@ -257,7 +258,7 @@ func TestClientThatOnlySendsReceivesAFrameWithinItsIdleTimeout(t *testing.T) {
 }
 
 func TestClientThatGrantsNoConnectionCreditIsClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		limited := unlimitedParameters
 		limited.maxData = 10
 		session, client := startSession(t, limited)
@@ -281,7 +282,7 @@ func TestClientThatGrantsNoConnectionCreditIsClosed(t *testing.T) {
 }
 
 func TestErrorCodeBeyond32BitsIsNotTakenForAKnownOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		client.sendFrames(frame{frameType: typeApplicationClose, code: 1<<32 + uint64(transport.CodeUnauthorized)})
 		<-session.Done()
@@ -294,7 +295,7 @@ func FuzzSession(f *testing.F) {
 		f.Add(decodeHex(f, example.Hex), appendFrame(nil, buildStreamFrame(4, 10)))
 	}
 	f.Fuzz(func(t *testing.T, firstMessage, secondMessage []byte) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			session, client := startSession(t, unlimitedParameters)
 			go func() { _, _ = io.Copy(io.Discard, client.pipe) }()
 			go func() {
@@ -330,7 +331,7 @@ func FuzzSession(f *testing.F) {
 
 func TestStreamThatArrivesWithAClientsCloseCanBeRead(t *testing.T) {
 	var violation error
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		client.sendFrames(frame{frameType: typeStream, streamID: 2, data: []byte("group"), isFin: true}, frame{frameType: typeApplicationClose})
 		<-session.Context().Done()

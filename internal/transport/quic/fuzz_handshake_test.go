@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/testsupport/fuzzscript"
 )
 
@@ -28,7 +28,7 @@ func FuzzClientHandshake(f *testing.F) {
 	fuzzscript.AddRandomSeeds(f, 50, 100)
 	getTestConfig()
 	f.Fuzz(func(t *testing.T, script []byte) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			h := &scriptedHandshake{connectionPair: newClientPair(t, 0), t: t, script: script[:min(len(script), 1024)]}
 			if hello := h.dialer.handshake.initial.output.queue.data; h.script.TakeBool(4) {
 				copy(hello[(h.script.TakeIndex(256)<<8|h.script.TakeIndex(256))%len(hello):], h.script.TakeBytes(h.script.TakeIndex(16)))

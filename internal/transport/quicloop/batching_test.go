@@ -5,11 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
@@ -29,7 +29,7 @@ type batchingFixture struct {
 }
 
 func runBatchingTest(t *testing.T, runTest func(*batchingFixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f, accepted := &batchingFixture{t: t, startTime: time.Now()}, make(chan *Conn, 1)
 		addEndpoint := func(socket *hostSocket) *Endpoint {
 			e, err := NewLoop().addEndpointOn(socket, createOptions(t, func(c *Conn) { accepted <- c }))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/testsupport/fuzzscript"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
@@ -67,7 +68,7 @@ func FuzzListener(f *testing.F) {
 		if dialerConfig == nil {
 			dialerConfig = &quic.Config{TLS: createOptions(t, nil).Config.TLS}
 		}
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			n, l := &scriptedNetwork{t: t, script: script[:min(len(script), 512)]}, NewLoop()
 			e := newEndpoint(l, Options{Config: quic.Config{TLS: dialerConfig.TLS, Clients: quic.NewClientProfile(0, 1)}, AdmitDial: n.admitDial})
 			e.socket = &socket{Socket: n, endpoint: e}

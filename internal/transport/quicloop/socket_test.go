@@ -2,11 +2,11 @@ package quicloop
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/bubble"
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
@@ -25,7 +25,7 @@ func (s *starvedSocket) Receive() (messages []udploop.Message, hasMore bool) {
 
 func TestStarvedLoopStopsReadingAtItsSecondStall(t *testing.T) {
 	for batchesPerTurn, expectedCount := range map[int]int{100: 200, maxReceiveDatagrams - 1: maxReceiveDatagrams} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			l, system := NewLoop(), &starvedSocket{batchesPerTurn: batchesPerTurn}
 			s := &socket{Socket: system, endpoint: newEndpoint(l, Options{})}
 			l.mutex.Lock()

@@ -1,6 +1,6 @@
 //go:build race
 
-package virtualnet
+package bubble
 
 import (
 	"runtime"
@@ -12,7 +12,7 @@ var processorLimit struct {
 	bubbleCount, previousCount int
 }
 
-// On several processors, the race runtime itself crashes in the timers of a bubble.
+// The timers of a bubble share one context of the race detector, which can crash if two processors use it at once (golang/go#78156).
 func init() {
 	limitProcessors = func() (restore func()) {
 		l := &processorLimit
