@@ -35,7 +35,8 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 		}
 		if r.mesh.relays[name].Status != nil {
 			current := r.mesh.observeRelay(name)
-			if relay.Process != nil && !isReady(r.mesh.relays[name]) { // A failed successor does not show which links are expected.
+			// A failed successor does not show which links are expected.
+			if relay.Process != nil && (!isReady(r.mesh.relays[name]) || len(current.NeighborNames) == 0) {
 				current.links, current.BroadcastCount = relay.Process.links, relay.Process.BroadcastCount
 			}
 			relay.Process = current

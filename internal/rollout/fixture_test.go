@@ -155,7 +155,8 @@ func (m *modelFleet) QueryRelays(_ context.Context, names []string) (relays []fl
 func (m *modelFleet) hasForgottenPeer(name, peerName string) bool {
 	relay, peer := m.relays[name], m.relays[peerName]
 	hasDropped := func(dialer *modelRelay, listenerName string) bool {
-		return dialer.build.Version == "new" && dialer.spareName == listenerName || dialer.hasDefect("lacks an entry") && dialer.peerNames[0] == listenerName
+		return dialer.build.Version == "new" && dialer.spareName == listenerName || dialer.hasDefect("lacks an entry") && dialer.peerNames[0] == listenerName ||
+			dialer.hasDefect("lacks all entries")
 	}
 	return hasDropped(relay, peerName) || hasDropped(peer, name) || peer.isDead && name > peerName && relay.build.Version == "new"
 }

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -28,22 +29,25 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 	if s.Goal.isEqual(goal) {
 		return true
 	}
-	next, carried := State{FormatVersion: stateFormatVersion, Goal: goal, Records: map[string]*record{}}, s.Records
+	next, carried := State{FormatVersion: stateFormatVersion, Goal: goal, Records: map[string]*record{}, VersionChanges: s.collectVersionChanges()}, s.Records
 	switch {
 	case s.Goal.IsRollback:
 	case goal.IsRollback:
-		carried = s.collectUpgrade(goal.Expected.Version).Records
+		carried = s.collectUpgrade().Records
 	case s.IsFinished:
-		next.Finished, carried = s.collectUpgrade(""), nil
+		next.Finished, carried = s.collectUpgrade(), nil
 	default:
 		next.Finished = s.Finished
 	}
 	for name, relay := range carried {
 		if isRolledBack := s.Goal.IsRollback && relay.Phase == phaseReplaced; !isRolledBack {
-			if relay.Phase == phaseDeploying {
-				relay.Failure = "was interrupted"
-			}
-			next.Records[name] = &record{Phase: phasePending, Original: relay.Original, Process: relay.Process, NeighborAddresses: relay.NeighborAddresses, Failure: relay.Failure}
+			next.Records[name] = relay.copyAsPending()
+		}
+	}
+	for name, change := range next.VersionChanges {
+		if goal.IsRollback && change.Original.Version == goal.Expected.Version {
+			next.Records[name] = cmp.Or(next.Records[name], change).copyAsPending()
+			next.Records[name].Original = change.Original
 		}
 	}
 	next.IsLimitedToRecords = goal.IsRollback && (s.IsLimitedToRecords || !s.Goal.IsRollback && len(s.Goal.Command) > 0)
@@ -51,9 +55,34 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 	return false
 }
 
-// collectUpgrade returns the records of s.Goal, and those of s.Finished if s.Goal has only continued that,
-// or if it began at restoredVersion, which may be empty.
-func (s *State) collectUpgrade(restoredVersion string) upgrade {
+func (r *record) copyAsPending() *record {
+	pending := &record{Phase: phasePending, Original: r.Original, Process: r.Process, NeighborAddresses: r.NeighborAddresses, Failure: r.Failure}
+	if r.Phase == phaseDeploying {
+		pending.Failure = "was interrupted"
+	}
+	return pending
+}
+
+func (r *record) hasChangedVersion() bool {
+	return r.Original.Version != "" && r.Original.Version != r.Process.Version
+}
+
+// collectVersionChanges returns s.VersionChanges with the results of s.Goal.
+func (s *State) collectVersionChanges() map[string]*record {
+	changes := map[string]*record{}
+	maps.Copy(changes, s.VersionChanges)
+	for name, relay := range s.Records {
+		if !s.Goal.IsRollback && relay.hasChangedVersion() {
+			changes[name] = relay
+		} else if change := changes[name]; change != nil && relay.Phase == phaseReplaced && relay.Process.Version == change.Original.Version {
+			delete(changes, name)
+		}
+	}
+	return changes
+}
+
+// collectUpgrade returns the records of s.Goal, and those of s.Finished if s.Goal has only continued that.
+func (s *State) collectUpgrade() upgrade {
 	if len(s.Records) == 0 {
 		return s.Finished
 	}
@@ -68,11 +97,9 @@ func (s *State) collectUpgrade(restoredVersion string) upgrade {
 		}
 	}
 	for name, earlier := range s.Finished.Records {
-		originalVersion := earlier.Original.Version
-		wasUpgraded := originalVersion != "" && originalVersion != earlier.Process.Version
 		// A goal that has replaced no relay yet is a further stage if it has a known command, or began at the same version.
-		isFurtherStage := targetVersion == "" && (isKnownCommand || wasUpgraded && originalVersions[originalVersion])
-		if isFurtherStage || earlier.Process.Version == targetVersion && !isSeparateChange || wasUpgraded && originalVersion == restoredVersion {
+		isFurtherStage := targetVersion == "" && (isKnownCommand || earlier.hasChangedVersion() && originalVersions[earlier.Original.Version])
+		if isFurtherStage || earlier.Process.Version == targetVersion && !isSeparateChange {
 			merged := *earlier
 			if later := s.Records[name]; later != nil {
 				merged = *later

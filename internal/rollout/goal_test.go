@@ -3,6 +3,7 @@ package rollout
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,6 +90,36 @@ func TestRollbackRevertsOnlyTheLatestOfTwoUpgrades(t *testing.T) {
 			rollback.Options.IsRollback = true
 			require.NoError(t, rollback.ReplaceRelays(t.Context()))
 			require.Equal(t, [][]string{{"g00"}}, m.batches)
+		})
+	}
+}
+
+func TestRollbackToAVersionRevertsItsUpgradeAfterAnyOtherRuns(t *testing.T) {
+	changeConfiguration := func(*Options) {}
+	rollBack := func(o *Options) { o.IsRollback = true }
+	for name, changes := range map[string][]func(*Options){
+		"three changes":            {changeConfiguration, changeConfiguration, changeConfiguration},
+		"rollback of a change":     {changeConfiguration, rollBack},
+		"change after a rollback":  {changeConfiguration, rollBack, changeConfiguration},
+		"rollback that has failed": {changeConfiguration, func(o *Options) { o.IsRollback, o.ReadyTimeout = true, 0 }},
+	} {
+		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+			m.relays["e00.00"].build.Version = "untouched"
+			upgrade := m.newRollout("new")
+			upgrade.Options.SkipPatterns = []string{"e00.00"}
+			require.NoError(t, upgrade.ReplaceRelays(t.Context()), name)
+			for index, change := range changes {
+				run := m.newRollout("new")
+				run.Options.Command, run.Options.SkipPatterns = []string{"change", strconv.Itoa(index)}, []string{"e*", "g01", "g02", "g03"}
+				change(&run.Options)
+				err := run.ReplaceRelays(t.Context())
+				require.Equal(t, run.Options.ReadyTimeout == 0, err != nil, "%s: %v", name, err)
+			}
+			rollback := m.newRollout("old")
+			rollback.Options.Expected.Version = "old"
+			require.NoError(t, rollback.ReplaceRelays(t.Context()), name)
+			require.Contains(t, m.output.String(), "19 with old v1", name)
+			require.Equal(t, []string{"e00.00"}, m.listNames("untouched"), name)
 		})
 	}
 }

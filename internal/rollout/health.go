@@ -114,7 +114,7 @@ func (s snapshot) findReplacementProblem(name string, previous *observation, exp
 	if problem := findProcessProblem(relay, s.startTime, previous, expected); problem != "" {
 		return problem
 	}
-	neighborNames, expectedCount := s.connectivity.ListNeighbors(name), previous.BroadcastCount
+	neighborNames, expectedCount, hadReadyNeighbor := s.connectivity.ListNeighbors(name), previous.BroadcastCount, false
 	for _, neighborName := range previous.NeighborNames {
 		neighbor := s.relays[neighborName]
 		isRunning := neighbor.Status != nil && neighbor.Status.GetState() != admin.StateDraining
@@ -123,8 +123,11 @@ func (s snapshot) findReplacementProblem(name string, previous *observation, exp
 			return fmt.Sprintf("has no working link to %q", neighborName)
 		}
 		if isReady(neighbor) {
-			expectedCount = min(expectedCount, neighbor.Status.Counts.AnnouncedBroadcasts)
+			expectedCount, hadReadyNeighbor = min(expectedCount, neighbor.Status.Counts.AnnouncedBroadcasts), true
 		}
+	}
+	if hadReadyNeighbor && len(neighborNames) == 0 { // The addresses of a DNS name may change, but one of them must work.
+		return "has no working link"
 	}
 	hasReadyNeighbor := slices.ContainsFunc(neighborNames, func(name string) bool { return isReady(s.relays[name]) })
 	if count := relay.Status.Counts.AnnouncedBroadcasts; hasReadyNeighbor && 100*count < minTablePercent*expectedCount {

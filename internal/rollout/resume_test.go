@@ -100,6 +100,21 @@ func TestSpareLinkOfADNSNameIsNotExpectedAfterARestart(t *testing.T) {
 	})
 }
 
+func TestRelayThatLosesAllLinksOfADNSNameFails(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		for name, relay := range m.relays {
+			if name[0] == 'e' {
+				relay.spareName, relay.defect = relay.peerNames[0], "lacks all entries"
+			}
+		}
+		for range 2 { // The second run resumes.
+			require.ErrorContains(t, m.newRollout("new").ReplaceRelays(t.Context()), "the canary has failed")
+			require.Contains(t, m.output.String(), "has no working link")
+			require.Len(t, m.listNames("new"), 1)
+		}
+	})
+}
+
 // Version 0.4.0 wrote the file, and was killed while it deployed its canary.
 func TestStateOfAnEarlierReleaseOpensWhole(t *testing.T) {
 	state, err := Directory("testdata/0.4.0").LoadState()

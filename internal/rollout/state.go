@@ -60,6 +60,8 @@ type State struct {
 	IsLimitedToRecords bool `json:"limited_to_relays"`
 	// Finished is the upgrade that had finished when Goal began.
 	Finished upgrade `json:"finished_upgrade,omitzero"`
+	// VersionChanges holds, by name, the last upgrade before Goal that has changed a relay's version and has not been reverted.
+	VersionChanges map[string]*record `json:"version_changes,omitempty"`
 	// NamesByAddress holds each relay that a run of Goal has seen, by its admin address or else its name. Its neighbors forget a dead one when they restart.
 	NamesByAddress map[string]string `json:"names_by_address,omitempty"`
 }
@@ -121,7 +123,7 @@ func (d Directory) LoadState() (*State, error) {
 	if state.FormatVersion != stateFormatVersion || state.Records == nil {
 		return nil, fmt.Errorf("%s: expected the state of a rollout with format_version %d, got %d", path, stateFormatVersion, state.FormatVersion)
 	}
-	for _, records := range []map[string]*record{state.Records, state.Finished.Records} {
+	for _, records := range []map[string]*record{state.Records, state.Finished.Records, state.VersionChanges} {
 		for name, relay := range records {
 			if relay == nil || relay.Process == nil {
 				return nil, fmt.Errorf("%s: relay %q has no member \"process\"", path, name)
