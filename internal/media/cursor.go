@@ -38,6 +38,7 @@ type cursor struct {
 	isMuted         bool // A later log is being passed, so it only determines its result.
 	mayInterrupt    bool // It is muted, but a new object unmutes it, because it had stalled or its log has ended since.
 	hasPassedObject bool
+	hasBegunLog     bool // It or a cursor that it has replaced has passed an object, so the consumer is due a result.
 	// defersBacklog is set if it was muted while its objects arrived too slowly. It interrupts its successors once, when it has them all.
 	defersBacklog bool
 	// precedesCompletion is set if it has overtaken a completed log. It is finished first, but its end is not that of the track.

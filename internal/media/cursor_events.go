@@ -146,7 +146,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 			c.copied.Remove(record.Range)
 		}
 		event.MayBeRepeated = c.viewer.hasPassedElsewhere(c.progress, record.Range.Start)
-		if c.hasPassedObject = true; !event.IsRepeated {
+		if c.hasPassedObject, c.hasBegunLog = true, true; !event.IsRepeated {
 			c.tail.addRecord(record)
 		}
 	}

@@ -230,6 +230,7 @@ func (c *cursor) replaceCursor(earlier *cursor) {
 		return // It is the refusal of a later announcement, for which this cursor does not read on.
 	}
 	c.firstAnnouncementNumber = min(c.firstAnnouncementNumber, earlier.firstAnnouncementNumber)
+	c.hasBegunLog = c.hasBegunLog || earlier.hasBegunLog
 	if c.precedes(earlier) { // No result would follow that start.
 		earlier.events = slices.DeleteFunc(earlier.events, func(event Event) bool { return event.Kind == EventStart })
 	}

@@ -107,15 +107,18 @@ func (c *cursor) discardSuccessors() {
 	needsStart := c.isMuted
 	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
 		isCompleted := successor.progress != nil && successor.end.Reason == EndCompleted
-		first, hasOvertaken := successor.firstAnnouncementNumber, successor.hasPassedObject && !successor.isMuted
-		if !hasOvertaken && (first >= c.announcementNumber || isCompleted && first >= c.firstAnnouncementNumber) {
+		first := successor.firstAnnouncementNumber
+		isLater := first >= c.announcementNumber || isCompleted && first >= c.firstAnnouncementNumber
+		if isLater && !successor.hasBegunLog {
 			successor.events = nil
 			successor.settleWith(Event{})
 			continue
 		}
 		// It owes the result of an announcement from before the completed log, or the rest of a log that the consumer has begun.
 		successor.stopFollowing()
-		if successor.precedesCompletion = hasOvertaken; !isCompleted && !hasOvertaken {
+		hasOvertaken := (isLater || successor.hasPassedObject) && !successor.isMuted
+		successor.precedesCompletion = hasOvertaken || isCompleted && (isLater || c.hasBegunLog) // Its completion must not end the call then.
+		if !isCompleted && !hasOvertaken {
 			successor.isMuted, successor.mayInterrupt = true, v.config.OutlastsAnnouncement
 			successor.events = slices.DeleteFunc(successor.events, func(event Event) bool { return event.Kind == EventStart })
 		}

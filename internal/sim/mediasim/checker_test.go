@@ -43,7 +43,8 @@ type observation struct {
 	startTime                timing.Time    // Of the last EventStart.
 	lateSkipTime             timing.Time    // When it last skipped a group after the maximum latency.
 	lastOutcome              media.Event    // The last EventResult.
-	wasAnnouncedAtResult     bool           // Its publisher was the announced one at the last EventResult.
+	wasLatestAtStop          bool           // See viewer.isLatestAtStop. It is set at each EventResult.
+	owesResult               bool           // It has had an object since the last EventResult.
 	wasOvertaken             bool           // Another log has started before its result.
 }
 
@@ -138,6 +139,7 @@ func (v *viewer) checkEvent(event media.Event) {
 	case media.EventObject:
 		o.lost.Remove(event.Range) // A log that is announced again can recover its last range.
 		v.checkObject(l, o, event)
+		o.owesResult = true
 	case media.EventSkip:
 		v.checkSkip(l, o, event)
 	case media.EventLoss:
@@ -146,10 +148,10 @@ func (v *viewer) checkEvent(event media.Event) {
 			o.start = event.Range.Start
 		}
 	case media.EventResult:
-		if o.outcome, o.lastOutcome = event, event; v.currentLog == l.ID {
+		if o.outcome, o.lastOutcome, o.owesResult = event, event, false; v.currentLog == l.ID {
 			v.currentLog = 0
 		}
-		o.wasAnnouncedAtResult = v.announced.ID != 0 && w.findPublication(v.announced).publisher == l.publisher
+		o.wasLatestAtStop = v.isLatestAtStop(l, o)
 		v.checkResult(l, o)
 	}
 }

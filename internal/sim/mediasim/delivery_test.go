@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 )
 
@@ -41,9 +42,23 @@ func (w *world) checkConfirmations() {
 	}
 }
 
+// isLatestAtStop reports whether the publisher of l was the last one announced when it wrote the first object that the viewer lacks, or is so now if there is none.
+func (v *viewer) isLatestAtStop(l *writtenLog, o *observation) bool {
+	stopTime := v.world.now
+	if lacked := o.listLacked(l, timing.Infinity); lacked != nil {
+		stopTime = lacked[0].time
+	}
+	for _, a := range slices.Backward(v.announcements) {
+		if a.startTime <= stopTime {
+			return a.publisher == l.publisher
+		}
+	}
+	return false
+}
+
 // wasDisplacedFrom reports whether a Go viewer has stopped before the last object of l, and not only because another log has completed its call.
 func (v *viewer) wasDisplacedFrom(l *writtenLog, o *observation, lacked []writtenObject) bool {
-	hasStopped := o.outcome.Result == media.ResultComplete && o.outcome.Reason == 0 && !o.outcome.PrecedesCompletion && !o.wasAnnouncedAtResult
+	hasStopped := o.outcome.Result == media.ResultComplete && o.outcome.Reason == 0 && !o.outcome.PrecedesCompletion && !o.wasLatestAtStop
 	lacksLastObject := lacked != nil && lacked[len(lacked)-1].position == l.objects[len(l.objects)-1].position
 	return v.config.OutlastsAnnouncement && v.world.class.dialect == dialectRecords && hasStopped && lacksLastObject
 }
@@ -71,6 +86,12 @@ func TestRerouteBetweenTwoRefetchesKeepsThePublisher(t *testing.T) {
 
 func TestOriginAwaitsAnObjectInFlightThatTheOfferLacks(t *testing.T) {
 	assert.Empty(t, evictionSetup.runSeed(1200010486).violations)
+}
+
+// In each seed another log has completed the call while the confirmed one was announced. Its announcement ends before the viewer's result.
+func TestCompletionOfAnotherLogIsNoTakeover(t *testing.T) {
+	assert.Empty(t, evictionSetup.runSeed(1300001084).violations)
+	assert.Empty(t, setup{classes: classes, newRouting: newModelRouting}.runSeed(1300015373).violations)
 }
 
 func TestSchedulesWithEvictionsConfirmNoLostObject(t *testing.T) {

@@ -67,7 +67,7 @@ func (c *subscribeCall) ReportResult(result *media.Event) {
 	c.hasOpenLoss = result.Result >= media.ResultUnknown && result.Reason != media.EndLeft && !result.PrecedesCompletion
 	if l := v.world.findLog(result.Log); l != nil {
 		o := v.getObservation(l)
-		o.outcome.Result, o.lastOutcome.Result = result.Result, result.Result
+		o.outcome.Result, o.lastOutcome.Result, o.owesResult = result.Result, result.Result, false
 	} else if result.Log == 0 {
 		v.unresolved = append(v.unresolved, v.world.findPublication(result.Publication).publisher)
 	}
@@ -109,6 +109,7 @@ func (c *subscribeCall) handleFinalEvent(final *media.Event) {
 	w.report.counts["calls without an error"]++
 	for _, o := range v.observations {
 		w.checkProperty(o.lastOutcome.Result < media.ResultUnknown, violationSilentLoss, "a call returns nil after a loss")
+		w.checkProperty(!o.owesResult, violationSilentLoss, "a call returns nil within a log")
 	}
 	if w.class.dialect == dialectRecords && !slices.ContainsFunc(w.publishers, func(p *publisher) bool { return p.isForeign }) {
 		w.checkProperty(len(v.unresolved) == 0, violationSilentLoss, "a call returns nil after an unanswered publication")
@@ -161,6 +162,14 @@ func TestRecordedSchedulesOfSubscribeCalls(t *testing.T) {
 func TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped(t *testing.T) {
 	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
 	assert.Empty(t, s.runSeed(830118652).violations)
+}
+
+// In each seed two logs are completed, and the handler has begun the one that was announced later.
+func TestSecondCompletionDoesNotEndACallWithinALog(t *testing.T) {
+	s := setup{classes: makeSubscribeClasses(classes...), newRouting: newModelRouting}
+	for _, seed := range []uint64{1300015566, 1300016959, 1300019846, 1300021110, 1300029851, 1300032464, 1300036712, 1300065268} {
+		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
+	}
 }
 
 // In each seed an object arrives after a departure whose position an adapter has assumed.
