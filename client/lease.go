@@ -58,17 +58,18 @@ func (v *view) isProvenLocked(name string, next entry) bool {
 
 // holdStartLocked reports whether a start must wait, and then arranges for its release.
 func (v *view) holdStartLocked(name string, next entry) bool {
-	source := next.source
+	source, held := next.source, &heldStart{next}
 	if v.mayBeReturningStandbyLocked(name, next) {
 		v.recordProgressLocked()
-		source.heldStarts[name] = &heldStart{next}
+		if source.heldStarts[name] = held; !v.isWatched { // No lease report releases it.
+			time.AfterFunc(reconnectGrace, func() { v.changeEntries(func() { v.releaseStartLocked(name, held) }) })
+		}
 		return true
 	}
 	lost, wasLost := v.lostEnds.getValue(publicationKey{name: name})
 	if !wasLost || lost.reporter == source.session {
 		return false
 	}
-	held := &heldStart{next}
 	isNewer := next.publicationID > lost.maxPublicationID
 	if isNewer && v.isProvenLocked(name, next) { // An older one waits for the next report, which a takeover may precede.
 		return false
@@ -87,13 +88,13 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 // an older publisher until it has applied the takeover, and after a restart a standby that returns to it until it has the winner's publication.
 func (v *view) mayBeReturningStandbyLocked(name string, next entry) bool {
 	current, isShown := v.entries[name]
-	hasRuns := isShown && current.run != 0 && next.run != 0 && next.source.leases != nil
+	hasRuns := isShown && current.run != 0 && next.run != 0 && (next.source.leases != nil || !v.isWatched)
 	switch {
 	case !hasRuns || current.isSameBroadcast(next) || current.source.session == next.source.session:
 		return false
 	case next.publicationID < current.publicationID:
 		return true
-	case !next.run.IsUnranked() || current.source.session.Context().Err() == nil:
+	case !v.isWatched || !next.run.IsUnranked() || current.source.session.Context().Err() == nil:
 		return false
 	}
 	// A new publisher is unranked too, so only a relay that has returned counts: the winner's origin, or the client's own.
@@ -115,7 +116,11 @@ func (v *view) releaseUnleasedStartLocked(name string, held *heldStart) {
 	}
 }
 
+// releaseStartLocked has no effect if a later message has replaced held.
 func (v *view) releaseStartLocked(name string, held *heldStart) {
+	if held.source.heldStarts[name] != held {
+		return
+	}
 	delete(held.source.heldStarts, name)
 	if !held.source.isReplaced() && !v.client.tombstones.hasKey(publicationKey{name, held.publicationID}) {
 		v.startEntryLocked(name, held.entry)

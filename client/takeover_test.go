@@ -119,3 +119,53 @@ func TestViewerThatLeavesDuringATakeoverDoesNotFailTheWriterAfterAFailback(t *te
 		})
 	}
 }
+
+// The previous relay has announced a winner. The next one has yet to learn of it, and announces the standby.
+func TestSubscribeKeepsTheWinnerWhileItsNextRelayLacksTheTakeover(t *testing.T) {
+	const winnerID = firstID + 1<<20
+	encodeStart := func(publicationID, run uint64) []byte {
+		return v1.AppendAnnounce(nil, true, nil, []uint64{publicationID, relayID, run})
+	}
+	for outcome, expected := range map[string]string{"is announced": "winner", "leaves": "standby", "stays absent": "standby"} {
+		runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+			frames := relay.startSubscribe("a")
+			acceptSession := func() transport.Stream {
+				relay.serveRecords()
+				stream, _ := acceptRequest(relay.scriptedRelay, v1.StreamLeasedAnnounce, v1.ParseAnnounceRequest)
+				return stream
+			}
+			takePayloads := func() (payloads []string) {
+				for _, frame := range frames.takeItems() {
+					payloads = append(payloads, string(frame.Payload))
+				}
+				return payloads
+			}
+			standby, winner := relay.addLog(media.LogHeader{ID: firstID}), relay.addLog(media.LogHeader{ID: winnerID})
+			previousStream, previous := acceptSession(), *relay.scriptedRelay
+			relay.send(previousStream, encodeStart(winnerID, unrankedRun))
+			winner.writeGroup("first")
+			relay.start()
+			previous.sendGoaway()
+			stream := acceptSession()
+			relay.send(stream, encodeStart(firstID, otherUnrankedRun))
+			advanceTime(500 * time.Millisecond)
+			standby.writeGroup("hidden")
+			winner.writeGroup("last")
+			require.Equal(t, []string{"first", "last"}, takePayloads())
+
+			switch outcome {
+			case "is announced":
+				relay.send(stream, encodeEnded(""), encodeStart(winnerID, unrankedRun))
+			case "leaves":
+				winner.endLog(media.EndLeft, 0)
+				relay.send(previousStream, encodeEnded("", winnerID))
+			}
+			advanceTime(reconnectGrace + time.Second)
+			frames.takeItems()
+			if standby.writeGroup("standby"); outcome != "leaves" {
+				winner.writeGroup("winner")
+			}
+			require.Equal(t, []string{expected}, takePayloads(), "the winner %s", outcome)
+		})
+	}
+}
