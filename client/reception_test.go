@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/outcome"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -69,6 +71,28 @@ func TestSubscribeFailsIfNoPublicationFollowsAnUnconfirmedEnd(t *testing.T) {
 		require.Len(t, frames.result, 1)
 		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
 	})
+}
+
+// The origin has version 0.3, and is paused while its publisher crashes. It then reports the timeout of that session as a departure.
+func TestSubscribeFailsIfThePreviousReleaseReportsALostPublisherAsDeparted(t *testing.T) {
+	var violation error
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		subscription := relay.serveReportedGroup(firstID, 1)
+		group := relay.sendGroup(firstRequest, 0, "first")
+		relay.send(announcements, encodeEnded("")) // The lease has expired.
+		advanceTime(2 * time.Second)
+		require.NoError(t, group.Close())
+		relay.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: 1, ErrorCode: v1.ReportPublisherLeft}))
+		require.NoError(t, subscription.Close())
+		require.Len(t, frames.takeItems(), 1)
+		if advanceTime(time.Minute); len(frames.result) == 0 {
+			violation = errors.New("the call has no result a minute after the loss of its publisher")
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestSubscribeFollowsARestartAfterAnUnconfirmedEndButReportsNoSuccess(t *testing.T) {
