@@ -90,7 +90,7 @@ func (r *replica) needsPublisher() bool {
 
 // expectsRequest reports whether the first request of a viewer of an offered ordered log may still be in flight. It then schedules a review.
 func (r *replica) expectsRequest() bool {
-	return r.offer != nil && r.header.Properties.IsOrdered && !r.node.isDraining && !r.track.isDue(r.offer.time+RetryInterval)
+	return r.offer != nil && r.header.Properties.IsOrdered && !r.node.isDraining && !r.track.isDue(max(r.offer.time+RetryInterval, r.requestDeadline))
 }
 
 // awaitsResumption reports whether an origin keeps the publisher of a trimmed ordered log for a subscriber that was interrupted.

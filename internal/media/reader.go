@@ -49,7 +49,7 @@ type reader struct {
 
 func (d *reader) attachTo(r *replica) {
 	d.replica, d.requestTime, d.progressTime, d.isReady = r, r.node.now, r.node.now, false
-	r.readers, d.pending = append(r.readers, d), d.initialPending[:0]
+	r.readers, r.requestDeadline, d.pending = append(r.readers, d), 0, d.initialPending[:0]
 	if r.departure.isDisplaced = false; r.writer != nil {
 		r.writer.handleAttachment(d)
 	}

@@ -37,6 +37,8 @@ type replica struct {
 	stateBytes    int         // Its part of Statistics.StateBytes.
 	// reportTime is when the progress of its readers was last reported upstream.
 	reportTime timing.Time
+	// requestDeadline is until when a neighbor that has been told of the ended log may subscribe. The next reader resets it.
+	requestDeadline timing.Time
 
 	isShared bool // Its latest upstream has SessionConfig.SharesPayloads.
 

@@ -135,6 +135,9 @@ func (s *Session) sendReply(w *waiter, q *query, outcome reply) {
 	}
 	answer := Answer{Query: w.id, Log: outcome.replica.describeLog(), StartGroup: outcome.startGroup}
 	answer.Log.IsHeadAssumed = outcome.isHeadAssumed
+	if r := outcome.replica; q.Kind == QueryCurrent && r.hasEnded() && r.header.ID != q.Log {
+		r.requestDeadline = s.node.now + announcementLinger
+	}
 	s.openReservedSubscription(w, q, outcome.replica, &answer)
 	s.sendMessage(answer)
 }

@@ -80,6 +80,11 @@ func TestRequestThatFollowsTheAcknowledgementOfAFullOriginLosesNothing(t *testin
 	assert.Empty(t, evictionSetup.runSeed(425424).violations)
 }
 
+// The origin has answered the viewer's query. Its request needs two more round trips of over 1 s.
+func TestFullOriginAwaitsTheRequestOfAViewerThatItHasAnswered(t *testing.T) {
+	assert.Empty(t, evictionSetup.runSeed(1300003897).violations)
+}
+
 func TestRerouteBetweenTwoRefetchesKeepsThePublisher(t *testing.T) {
 	assert.Empty(t, evictionSetup.runSeed(1100004982).violations)
 }
