@@ -18,6 +18,10 @@ func (r *replica) isSendingOnlyCopy() bool {
 		return false
 	}
 	hasProgress := func(d *reader) bool { return r.node.now-d.progressTime < Retention }
-	isSending := func(v *Viewer) bool { return v.isSending && v.findProgress(r.header.ID) != nil }
+	// A cursor leaves r.readers when it settles, and its adapter calls SetSending only once it has taken the result.
+	hasResultToTake := func(c *cursor) bool { return c.progress != nil && c.header.ID == r.header.ID && hasProgress(&c.reader) }
+	isSending := func(v *Viewer) bool {
+		return v.isSending && v.findProgress(r.header.ID) != nil || slices.ContainsFunc(v.cursors, hasResultToTake)
+	}
 	return slices.ContainsFunc(r.readers, hasProgress) || !r.isStopped && slices.ContainsFunc(r.track.viewers, isSending)
 }

@@ -5,5 +5,5 @@
 - **Cause:** The drain waited while the log had a reader. That of an adapter leaves once the transport has taken the last record, before it has arrived.
 - **Fix:** The moq-lite adapter states that it is still sending until a subscriber with a delivery report has closed its subscription. The drain waits for that too, for at most 15 s after the last record.
 - **Test:** `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`, in real time.
-- **Still open:** With the fix, that test passed one full run of CI and failed the next, with `ErrDeliveryUnknown`. The cause was not traced, so it is an intermittent expected failure again.
+- **Second cause:** With that fix, the test still failed once in CI, and in 1 of 40 traced runs. There the drain polled between two steps of the event loop: the cursor had settled and left the readers, and the adapter took its result 14 µs later. A cursor now counts until its result is taken. The test then passed 240 of 240 runs, and `TestOriginIsSendingItsOnlyCopyBetweenTheLastRecordAndTheResult` polls at every step.
 - **Not covered:** Plain subscribers. Waiting for them too was undone, because a model tester found that one cut-off viewer made a default drain take 14.9 s instead of 4.6 s.

@@ -3,13 +3,11 @@
 package faults_test
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
@@ -26,10 +24,7 @@ func TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease(t *testing.T)
 	waitForResult := startBurstTransfer(t, publisher, dialClient(t, edge.clientAddress), frameCount)
 	require.NoError(t, publisher.Shutdown(t.Context()))
 	origin.stopProcess(t, syscall.SIGTERM)
-	receivedCount, violation := waitForResult()
-	if violation != nil {
-		require.ErrorIs(t, violation, client.ErrFramesMissing)
-		violation = fmt.Errorf("the viewer has %d of %d frames: %w", receivedCount, frameCount, violation)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	receivedCount, err := waitForResult()
+	require.NoError(t, err)
+	require.EqualValues(t, frameCount, receivedCount)
 }
