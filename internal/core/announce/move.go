@@ -1,6 +1,9 @@
 package announce
 
-import "github.com/relaymesh/relaymesh/internal/core/claims"
+import (
+	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
 
 // The publications of one run are one broadcast: its publisher has moved to another session, relay or process. So are twins.
 // One of them replaces another without an end and without a gate, because the name is never absent.
@@ -17,10 +20,11 @@ func IsSameBroadcast(a, b *claims.Publication) bool { return a.ID == b.ID || isS
 
 // continueOrHide returns the publication that subscribers see in place of current without an event, or nil if the broadcast has ended.
 func (a *Announcer) continueOrHide(current *claims.Publication) *claims.Publication {
-	isLost := current.IsEnded() || a.hasLeaseExpired(current) || current.IsReplacedAtBorders()
+	continued := a.revokeFallback(current)
+	isLost := continued.IsEnded() || a.hasLeaseExpired(current) || current.IsReplacedAtBorders()
 	var next *claims.Publication
 	for p := range current.IterateSiblings() {
-		if p != current && isNewer(p, next) && a.canContinue(p, current, isLost) {
+		if p != current && isNewer(p, next) && a.canContinue(p, continued, isLost) {
 			next = p
 		}
 	}
@@ -41,6 +45,25 @@ func (a *Announcer) continueOrHide(current *claims.Publication) *claims.Publicat
 		return current
 	}
 	return next
+}
+
+// revokeFallback returns the ended publication that current has continued, if the origin of current has exited without hearing
+// the publisher after that end. An exit shows only after a delay, and can discard the end of current. Otherwise it returns current.
+func (a *Announcer) revokeFallback(current *claims.Publication) *claims.Publication {
+	hasExited := current.HasOriginExited()
+	if current.IsEnded() || !hasExited && !a.table.IsRelayDraining(current.GetOriginID()) {
+		return current
+	}
+	for p := range current.IterateSiblings() {
+		switch {
+		case !p.IsEnded() || !p.WasAnnounced() || p.ID <= current.ID || !isSameRun(p, current) || current.GetHeardAt() > p.GetEndedAt():
+		case hasExited:
+			return p
+		default:
+			current.AwaitTime(a.clock.Now + timing.Tick)
+		}
+	}
+	return current
 }
 
 func (a *Announcer) canContinue(p, current *claims.Publication, isLost bool) bool {

@@ -264,6 +264,36 @@ func TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast(t *testing.T) {
 	}
 }
 
+// The relays have continued the broadcast at the draining origin before they learn of its exit.
+func TestOriginThatExitsAtTheEndOfAMovedBroadcastDoesNotDelayIt(t *testing.T) {
+	for _, exitDelay := range []time.Duration{0, moveLinkDelay, 2 * moveLinkDelay} {
+		runMove(t, func(f *moveFixture) {
+			moved := f.publishAt(2, "alice", movingHopID)
+			f.Relays[0].Table.HandOverRoutes()
+			f.requireEvents(2 * time.Second)
+			moved.Unpublish("live")
+			f.requireEvents(exitDelay)
+			f.stopOrigin()
+			f.requireEvents(4*timing.Tick, "-live")
+			f.requireEvents(timing.Lease)
+		})
+	}
+}
+
+func TestPublisherThatHasAbandonedAMoveKeepsItsLeaseAfterTheExitOfItsOrigin(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		moved := f.publishAt(2, "alice", movingHopID)
+		f.Relays[0].Table.HandOverRoutes()
+		f.requireEvents(2 * time.Second)
+		moved.Session.Close()
+		f.requireEvents(time.Second)
+		f.stopOrigin()
+		f.requireEvents(2 * time.Second)
+		f.publishAt(1, "alice", movingHopID)
+		f.requireEvents(timing.Lease)
+	})
+}
+
 func TestDrainingOriginContinuesABroadcastWhoseMoveIsAbandoned(t *testing.T) {
 	runMove(t, func(f *moveFixture) {
 		moved := f.publishAt(2, "alice", movingHopID)
