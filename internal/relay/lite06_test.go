@@ -252,8 +252,9 @@ func TestSecondSetupClosesAWebSocketSession(t *testing.T) {
 			frames := connectClient(t, r.GetClientAddress()).subscribeTrack("live/a", numberedTrackName)
 			waitUntil(t, "a frame arrives", func() bool { return len(frames.getFrames()) > 0 })
 		}
-		require.NoError(t, c.sendStream(v1.Lite06.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: 99})))
-		_ = c.sendStream(setup) // Its FIN can follow the close.
+		// The relay's refusal of the group, and its close of the session, can each precede the FIN.
+		_ = c.sendStream(v1.Lite06.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: 99}))
+		_ = c.sendStream(setup)
 		waitUntil(t, "the session is closed", func() bool { return c.Context().Err() != nil })
 		require.ErrorContains(t, context.Cause(c.Context()), "second SETUP")
 	})
