@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,7 +46,8 @@ type clientQuery struct {
 
 func newClientGate(base *recordGate, c *client) *clientGate {
 	g, loop := &clientGate{recordGate: base, client: c, queries: map[media.QueryID]*clientQuery{}}, base.hub.loop
-	g.limiter = rate.NewLimiter(messagesPerSubscription*MaxSubscribeRate, messagesPerSubscription*max(base.maxSubscriptions, MaxSubscribeRate))
+	burstCount := min(max(base.maxSubscriptions, MaxSubscribeRate), math.MaxInt/messagesPerSubscription)
+	g.limiter = rate.NewLimiter(messagesPerSubscription*MaxSubscribeRate, messagesPerSubscription*burstCount)
 	g.resumeTimer = loop.NewTimer(func() { g.protocol.ResumeInput() })
 	g.expiryTimer, g.bindingTimer = loop.NewTimer(g.removeExpiredQueries), loop.NewTimer(g.answerBindingRequests)
 	g.onRelease = func() { c.quota.Release(quota.Subscriptions, 1) }

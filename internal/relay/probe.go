@@ -69,7 +69,8 @@ func (p *liteProtocol) serveProbe(stream transport.Stream) {
 func (c *client) getProbeCode() transport.ErrorCode {
 	c.relay.mutex.Lock()
 	defer c.relay.mutex.Unlock()
-	if c.relay.getStateLocked() == admin.StateIsolated {
+	// A cordon or an expired certificate hides the isolation in the relay's state. A drain moves the clients itself.
+	if c.relay.getTableStateLocked() == admin.StateIsolated && c.relay.getStateLocked() != admin.StateDraining {
 		return transport.CodeNoRoute
 	}
 	return transport.CodeCancelled

@@ -96,6 +96,8 @@ func (r *virtualRelay) handleSignal(signal os.Signal) {
 			defer r.exit()
 			_ = r.Drain() // It fails only after a kill.
 		}()
+	case syscall.SIGUSR1:
+		assert.NoError(r.t, r.SetCordoned(true))
 	default:
 		assert.Failf(r.t, "unsupported signal", "a relay in virtual time cannot handle %v", signal)
 	}

@@ -18,18 +18,23 @@ import (
 )
 
 func TestClientLeavesARelayThatBecomesIsolated(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		hub := startRelay(t, "hub")
-		path := startPath(t, hub.peerAddress, netem.Properties{})
-		edge := startRelay(t, "edge", "--peer", path.address)
-		startRelay(t, "other", "--peer", hub.peerAddress)
-		hub.waitForLinks(t, 2)
-		recorder := recordWatch(t, dialClient(t, edge.clientAddress, hub.clientAddress), "")
-		time.Sleep(time.Second)
-		path.setProperties(netem.Properties{IsCut: true})
-		require.NoError(t, dialClient(t, hub.clientAddress).Publish(nil, "x"))
-		recorder.waitForCounts(t, eventCounts{startCount: 1}, 20*time.Second)
-	})
+	for _, isCordoned := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T) {
+			hub := startRelay(t, "hub")
+			path := startPath(t, hub.peerAddress, netem.Properties{})
+			edge := startRelay(t, "edge", "--peer", path.address)
+			startRelay(t, "other", "--peer", hub.peerAddress)
+			hub.waitForLinks(t, 2)
+			recorder := recordWatch(t, dialClient(t, edge.clientAddress, hub.clientAddress), "")
+			time.Sleep(time.Second)
+			if isCordoned {
+				require.NoError(t, edge.Signal(syscall.SIGUSR1))
+			}
+			path.setProperties(netem.Properties{IsCut: true})
+			require.NoError(t, dialClient(t, hub.clientAddress).Publish(nil, "x"))
+			recorder.waitForCounts(t, eventCounts{startCount: 1}, 20*time.Second)
+		})
+	}
 }
 
 func TestClientsThatLeaveAnIsolatedRelaySeeNoRestart(t *testing.T) {
