@@ -34,3 +34,19 @@ func TestLogIDsOfATrackDoNotRecurAndStateItsOrder(t *testing.T) {
 		require.Less(t, seriesCount, logCount/500)
 	}
 }
+
+// A relay of version 0.4 behind one of 0.3 describes each log as partial and unordered.
+func TestOnlyAPartialLogTakesItsOrderFromItsID(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		p := newIdlePath(t)
+		p.lastLogID, p.publisher.header.IsPartial = orderedLogMark<<logMarkShift, isPartial
+		v := p.addEdgeViewer(goViewerConfig)
+		p.publisher.writeGroups(1, 1)
+		v.isStalled = true
+		p.publisher.writeGroups(199, 1)
+		v.isStalled = false
+		p.advanceTime(testStep)
+		require.Equal(t, isPartial, v.listEvents(EventStart)[0].Info.Properties.IsOrdered)
+		require.Equal(t, isPartial, v.getReception().objectCount == 400, "the viewer has %d objects", v.getReception().objectCount)
+	}
+}

@@ -87,6 +87,8 @@ func (r *replica) describeLog() LogInfo {
 func (r *replica) mergeInfo(info LogInfo) {
 	if r.publications == nil || r.header.IsPartial && !info.IsPartial {
 		r.header = info.LogHeader
+		// Of the properties, version 0.3 passes on only this mark. Any version behind it describes the log as partial.
+		r.header.Properties.IsOrdered = info.Properties.IsOrdered || info.IsPartial && info.ID.IsOrdered()
 	}
 	r.header.FirstGroup = min(r.header.FirstGroup, info.FirstGroup)
 	r.startTime = min(r.startTime, r.node.now-info.Age)

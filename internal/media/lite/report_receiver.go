@@ -127,7 +127,7 @@ func (u *upstream) continuesReportedLog() bool {
 func (u *upstream) describeReportedLog(info *media.LogInfo) {
 	r := u.report
 	if id := r.getLogID(); id != 0 {
-		info.ID, info.HasConsecutiveGroups, info.Properties.IsOrdered = id, id < minUnverifiedLogID, id.IsOrdered()
+		info.ID, info.HasConsecutiveGroups = id, id < minUnverifiedLogID
 	}
 	statedGroup := max(r.startGroup, 1) - 1
 	if u.options.StartGroup == 0 || statedGroup < info.FirstGroup {
