@@ -16,6 +16,10 @@ const (
 	maxTunnelStreamBytes   = 8 << 20
 )
 
+// cancelSequenceOffset puts the Cancel of a resumed tunnel after all groups that the external relay has. That discards a duplicate
+// sequence, and can request the start group of a subscriber although it has cached later groups.
+const cancelSequenceOffset = 1 << 32
+
 // tunnelResponder serves one tunnel. To the node it is a neighbor of its own.
 type tunnelResponder struct {
 	session              *Session
@@ -101,8 +105,8 @@ func (r *tunnelResponder) startResponder(startGroup uint64) {
 	s.host.SetReader(r.stream, r.readUpdates)
 	r.stream.Write(v1.AppendSubscribeOK(nil, v1.Options{}))
 	switch request, isRequest := r.request.message.(media.Request); {
-	case startGroup > 1: // The external relay has moved the tunnel here, but only its receiver knows what it lacks.
-		r.nextSequence = min(startGroup, v1.MaxVarint)
+	case startGroup > 1: // The external relay has moved or reopened the tunnel, but only its receiver knows what it lacks.
+		r.nextSequence = min(startGroup+cancelSequenceOffset, v1.MaxVarint)
 		r.sendMessages(media.Cancel{Subscription: tunnelID})
 	case isRequest:
 		r.sendMessages(r.requestRanges(request.Log, request.Ranges))

@@ -1,0 +1,12 @@
+# A viewer behind `moq-relay` froze after a referral to an ended tunnel
+
+- **Found by** a model tester of the clients. Version 0.4 has it too.
+- **How it showed:** A Go viewer joined about 0.5 s after the track's last viewer had left its border. It got a few frames, and then neither frames nor an error: 7 of 84 viewers in that window, on busy cores.
+- **Cause:** The responder referred the new receiver to the tunnel that was being cancelled. `moq-relay` served its cached groups, so the receiver closed its own tunnel.
+  `moq-relay` also reopened the tunnel, and the responder sent its Cancel with the sequence after the requested start group.
+  That is normally the newest cached group. In a race it is the subscriber's start group: a trace of a frozen viewer had 62, with groups up to 66 sent. The Cancel was then a duplicate.
+  By reading, a referral to group 0 made the reopened tunnel look new, so its first groups were duplicates too.
+- **Fix:** The Cancel's sequence has an offset of 2^32, and no referral starts at group 0. For a responder of 0.4, the receiver replaces a referred tunnel that may have been only a replay, after 2 s of silence.
+- **Rejected:** Referring nobody to a tunnel after a receiver's Cancel. Other receivers may still share it, and a referral can precede the Cancel or an end without one.
+- **Tests:** `TestCancelOfAReopenedTunnelFollowsAllCachedGroups`, `TestReceiverReplacesAReferredTunnelThatOnlyReplaysACache`.
+- **Cost:** A receiver stops sharing if its track begins a group in the first 3 s and then pauses for 2 s before it begins a later one. Receivers that join before a tunnel's first record get that twice.
