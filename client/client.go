@@ -92,9 +92,6 @@ type Client struct {
 	// sessionStartMutex orders the start of a session and Close. It is taken before mutex.
 	sessionStartMutex sync.Mutex
 
-	// minOverlapEnd keeps the names at an isolated relay until its watchers have left it too. It belongs to maintainSession.
-	minOverlapEnd time.Time
-
 	// mutex also guards the entries and reference counts of the views.
 	mutex         sync.Mutex
 	session       *moqclient.Session // The latest, which may have ended.
@@ -104,6 +101,10 @@ type Client struct {
 	tombstones    tombstoneSet
 	// replacementTime is when session replaced another, or zero.
 	replacementTime time.Time
+	// isolatedSession is the last that the client has left for an isolation, or nil.
+	// minOverlapEnd keeps the names at its relay until the other clients have left it too.
+	isolatedSession *moqclient.Session
+	minOverlapEnd   time.Time
 	// retiringSessions holds the sessions that were replaced and are still open, and those of returnToOrigin.
 	retiringSessions map[*moqclient.Session]struct{}
 }

@@ -50,8 +50,9 @@ func (v *view) readIDStream(next *announceStream) {
 			for key := range v1.IterateIDList(message.Hops) {
 				shown, isListed := names[key]
 				if current, isShown := v.entries[shown.name]; isListed && isShown && current.shownID == shown.shownID && current.source != next && !source.isReplaced() {
-					current.source, current.leaseKey = source, key
-					v.showEntryLocked(shown.name, current)
+					if current.source, current.leaseKey = source, key; !v.isHeardOnlyAtIsolatedRelayLocked(shown.name, current) {
+						v.showEntryLocked(shown.name, current)
+					}
 				}
 			}
 		}

@@ -150,7 +150,7 @@ func (v *view) applyLeasesLocked(source *announceStream, leases []moqclient.Leas
 		source.leases[lease.OriginID].applyLease(lease)
 	}
 	for name, held := range source.heldStarts {
-		if v.isProvenLocked(name, held.entry) && !v.mayBeReturningStandbyLocked(name, held.entry) {
+		if v.isProvenLocked(name, held.entry) && !v.mayBeReturningStandbyLocked(name, held.entry) && !v.isHeardOnlyAtIsolatedRelayLocked(name, held.entry) {
 			v.releaseStartLocked(name, held)
 		}
 	}

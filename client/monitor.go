@@ -58,7 +58,7 @@ func (c *Client) findUsableRelay(ctx context.Context, current *moqclient.Session
 	startTime := time.Now()
 	var failureTime time.Time // Of the first of the latest failed checks.
 	for canMove := len(c.addresses.addresses) > 1 && current.HasRecords(); canMove && ctx.Err() == nil; {
-		cause := c.checkRelay(ctx, current.GetTransport())
+		cause := c.checkRelay(ctx, current)
 		if cause == nil {
 			mayLeave, failureTime = false, time.Time{}
 			continue
@@ -66,20 +66,21 @@ func (c *Client) findUsableRelay(ctx context.Context, current *moqclient.Session
 		if failureTime.IsZero() {
 			failureTime = time.Now()
 		}
+		mayLeave = mayLeave || c.hasStaleLeases(current)
 		if !mayLeave && c.publisher.CountBroadcasts() == 0 { // The publishers of this relay go first, or the next one would lack their names.
 			mayLeave = true
-			wait.Sleep(ctx, isolationCheckPeriod+time.Second)
+			c.waitForStaleLeases(ctx, current, isolationCheckPeriod+time.Second)
 			continue
 		}
 		accept, isNewSession := acceptConnectedRelay, failureTime.Sub(startTime) < 2*maxRoundTrip
-		if !isNewSession && c.publisher.CountBroadcasts() > 0 && time.Since(failureTime) < staleLimit { // The names may yet survive here.
+		if !isNewSession && time.Since(failureTime) < staleLimit { // The names may yet survive here.
 			accept = acceptContinuingRelay
 		}
 		dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 		next, err := c.addresses.raceAddresses(dialContext, dialPolicy{accept: accept, isRetryable: func(*relayAddress, error) bool { return false }})
 		if cancelDial(); err == nil {
 			if c.logger.Info("moved to another relay", "cause", cause); errors.Is(cause, errIsolated) {
-				c.minOverlapEnd = time.Now().Add(2*isolationCheckPeriod + sessionOverlap)
+				c.recordIsolation(current)
 			}
 			return next
 		}
@@ -91,24 +92,21 @@ func (c *Client) findUsableRelay(ctx context.Context, current *moqclient.Session
 }
 
 // checkRelay returns errIsolated at once, errNoAcknowledgement as soon as that holds, or nil after isolationCheckPeriod.
-func (c *Client) checkRelay(ctx context.Context, session transport.Session) error {
+func (c *Client) checkRelay(ctx context.Context, current *moqclient.Session) error {
+	session := current.GetTransport()
 	for endTime, needsProbe := time.Now().Add(isolationCheckPeriod), true; time.Now().Before(endTime) && ctx.Err() == nil; {
 		if needsProbe {
 			if err := c.probeUplink(ctx, session); err != nil {
 				return err
 			}
 		}
-		if c.publisher.CountBroadcasts() == 0 {
-			needsProbe = false
-			wait.Sleep(ctx, time.Second)
-			continue
-		}
-		sampleID := getSampleID(session)
-		if wait.Sleep(ctx, keepAlivePeriod); getSampleID(session) == sampleID {
+		sampleID, isPublisher := getSampleID(session), c.publisher.CountBroadcasts() > 0
+		isStale := c.waitForStaleLeases(ctx, current, keepAlivePeriod)
+		if !isStale && isPublisher && getSampleID(session) == sampleID {
 			sendPing(session)
-			wait.Sleep(ctx, keepAlivePeriod)
+			isStale = c.waitForStaleLeases(ctx, current, keepAlivePeriod)
 		}
-		needsProbe = getSampleID(session) == sampleID
+		needsProbe = isStale || isPublisher && getSampleID(session) == sampleID
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(eve
 type view struct {
 	client *Client
 	prefix string
-	// isWatched is false if the view was started for Subscribe, which reports no events and so needs no leases.
+	// isWatched is false if the view was started for Subscribe, which reports no events and so needs no leases, except after an isolation.
 	isWatched bool
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -63,6 +63,7 @@ type view struct {
 	entries        map[string]entry
 	entryCounts    map[*moqclient.Session]int // By the session of entry.source.
 	lostEnds       tombstoneMap[lostEnd]      // By name: the ID of each key is 0.
+	latestSource   *announceStream            // Nil until followAnnouncements has opened one.
 	referenceCount int
 	hasSlowHandler bool // A call of handleEvents has exceeded slowHandlerDuration.
 	// progressTime is when a session last began or took over an entry, plus the time that handleEvents has delayed the input since.
@@ -91,7 +92,7 @@ type announceStream struct {
 	// hasWaitingInput is set while its reader waits for the view's deliveryMutex.
 	hasWaitingInput atomic.Bool
 
-	// The fields below are guarded by the view's deliveryMutex.
+	// The fields below are guarded by the view's deliveryMutex. A change of leases also holds Client.mutex.
 	heldStarts map[string]*heldStart   // By name.
 	leases     map[uint64]*originLease // By origin ID. Nil until the relay reports a lease.
 	inputTime  time.Time               // When the latest input had been handled.
@@ -158,6 +159,9 @@ func (v *view) followAnnouncements() {
 	for v.ctx.Err() == nil {
 		session, sessionChange := v.client.getSession()
 		source := &announceStream{session: session, reporter: session, sessionChange: sessionChange, heldStarts: map[string]*heldStart{}}
+		v.client.mutex.Lock()
+		v.latestSource = source
+		v.client.mutex.Unlock()
 		retry := make(chan struct{})
 		go v.readIDStream(source)
 		go func() {
@@ -186,7 +190,7 @@ func (v *view) readStream(source *announceStream) error {
 	applyInput := func(change func()) { v.applyInput(source, change) }
 	applyBatchLocked := func(batch []v1.Announce) { v.applyBatchLocked(source, batch) }
 	var applyLeasesLocked func([]moqclient.Lease)
-	if v.isWatched {
+	if v.isWatched || v.client.hasIsolatedSession() {
 		applyLeasesLocked = func(leases []moqclient.Lease) { v.applyLeasesLocked(source, leases) }
 	}
 	source.statesRuns = source.session.GetTransport().GetProtocol() == transport.ProtocolClient
@@ -250,6 +254,8 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 			if isSame || current.source == source { // The previous stream may have announced another publication.
 				v.removeEntryLocked(name, reporter)
 			}
+		case v.isHeardOnlyAtIsolatedRelayLocked(name, next):
+			source.heldStarts[name] = &heldStart{next}
 		case isSame || !v.holdStartLocked(name, next):
 			v.startEntryLocked(name, next)
 		}

@@ -5,6 +5,8 @@ package faults_test
 import (
 	"context"
 	"errors"
+	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,14 +19,21 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
+// startEdgeWithOneLink returns the path whose cut isolates edge, but not hub.
+func startEdgeWithOneLink(t *testing.T) (hub, edge *relayProcess, path *emulatedPath) {
+	t.Helper()
+	hub = startRelay(t, "hub")
+	path = startPath(t, hub.peerAddress, netem.Properties{})
+	edge = startRelay(t, "edge", "--peer", path.address)
+	startRelay(t, "other", "--peer", hub.peerAddress)
+	hub.waitForLinks(t, 2)
+	return hub, edge, path
+}
+
 func TestClientLeavesARelayThatBecomesIsolated(t *testing.T) {
 	for _, isCordoned := range []bool{false, true} {
 		runInVirtualTime(t, func(t *testing.T) {
-			hub := startRelay(t, "hub")
-			path := startPath(t, hub.peerAddress, netem.Properties{})
-			edge := startRelay(t, "edge", "--peer", path.address)
-			startRelay(t, "other", "--peer", hub.peerAddress)
-			hub.waitForLinks(t, 2)
+			hub, edge, path := startEdgeWithOneLink(t)
 			recorder := recordWatch(t, dialClient(t, edge.clientAddress, hub.clientAddress), "")
 			time.Sleep(time.Second)
 			if isCordoned {
@@ -39,11 +48,7 @@ func TestClientLeavesARelayThatBecomesIsolated(t *testing.T) {
 
 func TestClientsThatLeaveAnIsolatedRelaySeeNoRestart(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		hub := startRelay(t, "hub")
-		path := startPath(t, hub.peerAddress, netem.Properties{})
-		edge := startRelay(t, "edge", "--peer", path.address)
-		startRelay(t, "other", "--peer", hub.peerAddress)
-		hub.waitForLinks(t, 2)
+		hub, edge, path := startEdgeWithOneLink(t)
 		var recorders []*eventRecorder
 		for _, name := range generateNames("x", 10) { // Each client asks for the relay's state at another time.
 			require.NoError(t, dialClient(t, edge.clientAddress, hub.clientAddress).Publish(nil, name))
@@ -57,6 +62,56 @@ func TestClientsThatLeaveAnIsolatedRelaySeeNoRestart(t *testing.T) {
 			require.Equal(t, eventCounts{startCount: 10}, recorder.getCounts(), "watcher %d", index)
 		}
 	})
+}
+
+// A table of 1,500 names also arrives on a stream of IDs. A watcher that also publishes can leave before its leases are stale.
+func TestWatchThatLeavesAnIsolatedRelayKeepsRemoteAndLocalNames(t *testing.T) {
+	const localCount = 4
+	for _, remoteCount := range []int{1, 1500} {
+		runVirtualSubtest(t, strconv.Itoa(remoteCount), func(t *testing.T) {
+			hub, edge, path := startEdgeWithOneLink(t)
+			require.NoError(t, dialClient(t, hub.clientAddress).Publish(nil, generateNames("remote", remoteCount)...))
+			require.NoError(t, dialClient(t, edge.clientAddress).Publish(nil, "without-fallback"))
+			var recorders []*eventRecorder
+			for _, name := range generateNames("local", localCount) { // Each client asks for the relay's state at another time.
+				publisher := dialClient(t, edge.clientAddress, hub.clientAddress)
+				require.NoError(t, publisher.Publish(nil, name))
+				recorders = append(recorders, recordWatch(t, publisher, ""), recordWatch(t, dialClient(t, edge.clientAddress, hub.clientAddress), ""))
+				time.Sleep(1250 * time.Millisecond)
+			}
+			path.setProperties(netem.Properties{IsCut: true})
+			for endCount := range 2 { // The name without a fallback ends with the overlap of the sessions.
+				time.Sleep(12 * time.Second)
+				for index, recorder := range recorders {
+					require.Equal(t, eventCounts{remoteCount + localCount + 1, endCount}, recorder.getCounts(), "watcher %d", index)
+				}
+			}
+		})
+	}
+}
+
+// The Watch covers the subscribed name, or Subscribe has an announce stream of its own.
+func TestWatchThatLeavesAnIsolatedRelayKeepsTheFramesOfAPublisherThatStays(t *testing.T) {
+	for _, prefix := range []string{"", "remote"} {
+		runVirtualSubtest(t, prefix, func(t *testing.T) {
+			hub, edge, path := startEdgeWithOneLink(t)
+			require.NoError(t, dialClient(t, hub.clientAddress).Publish(nil, "remote/a"))
+			require.NoError(t, dialClient(t, edge.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "local"))
+			viewer := dialClient(t, edge.clientAddress, hub.clientAddress)
+			recorder := recordWatch(t, viewer, prefix)
+			time.Sleep(time.Second)
+			var frameCount atomic.Int64
+			go func() { _ = viewer.Subscribe(t.Context(), "local", "data", func(client.Frame) { frameCount.Add(1) }) }()
+			time.Sleep(maxEndDelay)
+			path.setProperties(netem.Properties{IsCut: true})
+			for second := range 15 {
+				previousCount := frameCount.Load()
+				time.Sleep(time.Second)
+				require.Greater(t, frameCount.Load(), previousCount, "second %d of the cut", second)
+			}
+			require.NoError(t, recorder.checkNoEnd())
+		})
+	}
 }
 
 func TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated(t *testing.T) {
