@@ -53,6 +53,14 @@ func (f *moveFixture) stopOrigin() {
 	f.watchers[0] = nil
 }
 
+// moveInDrain returns the session of the publisher at relay 2, while relay 0 drains and still hears its first one.
+func (f *moveFixture) moveInDrain() *nodetest.Publisher {
+	moved := f.publishAt(2, "alice", movingHopID)
+	f.Relays[0].Table.HandOverRoutes()
+	f.requireEvents(2 * time.Second)
+	return moved
+}
+
 func (f *moveFixture) restartOrigin(downtime time.Duration) {
 	f.stopOrigin()
 	f.requireEvents(downtime)
@@ -268,10 +276,7 @@ func TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast(t *testing.T) {
 func TestOriginThatExitsAtTheEndOfAMovedBroadcastDoesNotDelayIt(t *testing.T) {
 	for _, exitDelay := range []time.Duration{0, moveLinkDelay, 2 * moveLinkDelay} {
 		runMove(t, func(f *moveFixture) {
-			moved := f.publishAt(2, "alice", movingHopID)
-			f.Relays[0].Table.HandOverRoutes()
-			f.requireEvents(2 * time.Second)
-			moved.Unpublish("live")
+			f.moveInDrain().Unpublish("live")
 			f.requireEvents(exitDelay)
 			f.stopOrigin()
 			f.requireEvents(4*timing.Tick, "-live")
@@ -282,10 +287,7 @@ func TestOriginThatExitsAtTheEndOfAMovedBroadcastDoesNotDelayIt(t *testing.T) {
 
 func TestPublisherThatHasAbandonedAMoveKeepsItsLeaseAfterTheExitOfItsOrigin(t *testing.T) {
 	runMove(t, func(f *moveFixture) {
-		moved := f.publishAt(2, "alice", movingHopID)
-		f.Relays[0].Table.HandOverRoutes()
-		f.requireEvents(2 * time.Second)
-		moved.Session.Close()
+		f.moveInDrain().Session.Close()
 		f.requireEvents(time.Second)
 		f.stopOrigin()
 		f.requireEvents(2 * time.Second)
@@ -296,10 +298,7 @@ func TestPublisherThatHasAbandonedAMoveKeepsItsLeaseAfterTheExitOfItsOrigin(t *t
 
 func TestDrainingOriginContinuesABroadcastWhoseMoveIsAbandoned(t *testing.T) {
 	runMove(t, func(f *moveFixture) {
-		moved := f.publishAt(2, "alice", movingHopID)
-		f.Relays[0].Table.HandOverRoutes()
-		f.requireEvents(2 * time.Second)
-		moved.Session.Close()
+		f.moveInDrain().Session.Close()
 		f.requireEvents(timing.Lease)
 	})
 }
