@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/VictoriaMetrics/metrics"
+
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 const metricPrefix = "relaymesh_"
@@ -55,7 +58,8 @@ func (s metricSet) addStatus(status Status) {
 	for setting, expiry := range status.CertificateExpiries {
 		s.setGauge("certificate_expiry_timestamp_seconds", float64(expiry.Unix()), "setting", setting)
 	}
-	for _, followed := range status.Sources {
+	// Locations lack their queries, so several sources can share a series. It shows the last one, which must be one that fails, if any does.
+	for _, followed := range slices.SortedStableFunc(slices.Values(status.Sources), func(a, b source.Status) int { return cmp.Compare(a.Error, b.Error) }) {
 		labels := []string{"setting", followed.Setting, "location", followed.Location}
 		s.setGauge("source_failed", convertBool(followed.Error != ""), labels...)
 		if followed.Digest != "" {

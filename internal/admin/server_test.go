@@ -20,6 +20,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/admintest"
 	"github.com/relaymesh/relaymesh/internal/auth"
+	fleetsource "github.com/relaymesh/relaymesh/internal/source"
 )
 
 func requestPath(source admin.Source, path string) *httptest.ResponseRecorder {
@@ -160,6 +161,12 @@ func TestMetricsBoundPeerSeries(t *testing.T) {
 	body := requestPath(source, "/metrics").Body.String()
 	assert.Equal(t, 256, strings.Count(body, "relaymesh_peer_up{"))
 	assert.Contains(t, body, `relaymesh_peers{state="up"} 1000`)
+}
+
+func TestMetricsShowAFailedSourceThatSharesItsLocation(t *testing.T) {
+	relay := &admintest.Source{}
+	relay.Status.Sources = []fleetsource.Status{{Setting: "token-key", Location: "keys", Error: "HTTP 503"}, {Setting: "token-key", Location: "keys"}}
+	assert.Contains(t, requestPath(relay, "/metrics").Body.String(), `relaymesh_source_failed{setting="token-key",location="keys"} 1`)
 }
 
 func TestAlertRulesDashboardAndManualMatchMetrics(t *testing.T) {

@@ -220,3 +220,16 @@ func TestRollbackRestoresAFleetThatIsDown(t *testing.T) {
 		testsupport.ExpectFailure(t, m.newRollout("old").ReplaceRelays(t.Context()))
 	})
 }
+
+func TestNextRolloutRepairsARelayThatAFinishedOneHasLeftDown(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e01.03"].defect = "does not start"
+		first := m.newRollout("new")
+		first.Options.MaxFailureCount = 1
+		require.ErrorIs(t, first.ReplaceRelays(t.Context()), ErrIncomplete)
+		second := m.newRollout("next")
+		second.Options.Expected.Version = "next"
+		require.NoError(t, second.ReplaceRelays(t.Context()), m.output.String())
+		require.Equal(t, []string{"e01.03"}, m.batches[0])
+	})
+}

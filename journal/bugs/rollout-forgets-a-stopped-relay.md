@@ -1,0 +1,8 @@
+# A rollout forgot a relay that it had left down
+
+- **Found by:** A model tester of the operator's tools. Version 0.4 has it too.
+- **Symptom:** A run with `--max-failures 1` exited with 3. The next one added `--expect-version` and exited with 0, without a word about the relay that was still down.
+- **Cause:** Another goal begins with no records if the previous one has finished, and the restarted gateways no longer listed that edge.
+- **Fix:** It keeps the records of the relays that have failed.
+- **Test:** `TestNextRolloutRepairsARelayThatAFinishedOneHasLeftDown`.
+- **Cost:** If such a relay has been removed since, the next rollout needs `--skip` for it.
