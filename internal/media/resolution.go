@@ -192,7 +192,7 @@ func (c *cursor) needsRunningLog(r *replica) bool {
 	return r.isStopped && r.header.IsUnverified && c.isFollowed && c.viewer.hasExplicitStart()
 }
 
-// finishEarlierLogs reads the rest of the logs that the viewer left at a takeover, if their publisher has now returned with next.
+// finishEarlierLogs reads the rest of the logs that the viewer left at a takeover or in an outage, if their publisher has now returned with next.
 func (c *cursor) finishEarlierLogs(next *replica) {
 	v := c.viewer
 	for _, p := range v.history {
@@ -205,7 +205,8 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 		if p.header.ID == next.header.Previous && next.header.PreviousHead.Group <= MaxNumber {
 			limit = getEarlier(limit, next.header.PreviousHead)
 		}
-		if !p.limit.IsBefore(limit) && !p.end.IsAssumed && len(p.remainder) == 0 {
+		hasTimedOut := p.header.Properties.IsOrdered && p.lost.IsUnbounded() // Only a request tells the publisher of that loss.
+		if !p.limit.IsBefore(limit) && !p.end.IsAssumed && len(p.remainder) == 0 && !hasTimedOut {
 			v.revokeNotices(p, next.getLocation())
 			continue
 		}

@@ -11,6 +11,9 @@ type SourceConfig struct {
 	Broadcast string
 	// OnReady is called when TakeDemand may have a result after it had none.
 	OnReady func()
+	// OnLateLoss, if set, is called when a subscriber that skips nothing requests an object of an ended ordered
+	// log that the node no longer has. Its Writer may have had its result long before, and may have been released.
+	OnLateLoss func(trackName string)
 }
 
 // Demand asks a Source for a new log. It is answered with StartLog or RefuseTrack, at any later time.
@@ -33,12 +36,18 @@ type Source struct {
 	// demandedTracks have a Demand without an answer.
 	demandedTracks map[string]bool
 	endedLogs      map[string]endedLog // By track name. They outlast their retention.
+	orderedLogs    []orderedLog        // The latest that have ended with objects, if OnLateLoss is set. They outlast their retention.
 	isClosed       bool
 	expiryTime     timing.Time
 }
 
-// maxEndedLogCount limits Source.endedLogs, because viewers choose the track names.
+// maxEndedLogCount limits Source.endedLogs and Source.orderedLogs, because viewers choose the track names.
 const maxEndedLogCount = 1024
+
+type orderedLog struct {
+	id      LogID
+	objects Range
+}
 
 type endedLog struct {
 	id        LogID
@@ -181,6 +190,21 @@ func (s *Source) recordEndedLog(r *replica, reason EndReason) {
 	}
 	if len(s.endedLogs) < maxEndedLogCount {
 		s.endedLogs[r.track.key.Name] = ended
+	}
+	if objects := (Range{Position{Group: r.header.FirstGroup}, r.head}); s.config.OnLateLoss != nil && r.header.Properties.IsOrdered && !objects.IsEmpty() {
+		s.orderedLogs = append(s.orderedLogs[max(len(s.orderedLogs)-maxEndedLogCount+1, 0):], orderedLog{r.header.ID, objects})
+	}
+}
+
+// reportLateLoss calls SourceConfig.OnLateLoss if request, which is for r, justifies that.
+func (r *replica) reportLateLoss(request Request) {
+	isLost := func(log orderedLog) bool {
+		return log.id == r.header.ID && r.subtractKnown(request.Ranges).Overlaps(log.objects)
+	}
+	for _, s := range r.node.sources[r.track.key.Broadcast] {
+		if request.Preferences.MaxLatency == 0 && slices.ContainsFunc(s.orderedLogs, isLost) {
+			s.config.OnLateLoss(r.track.key.Name)
+		}
 	}
 }
 

@@ -53,6 +53,7 @@ func (s *Session) handleRequest(message Request) error {
 	b.hasReported = b.hasReported || b.replica.hasEnded() && (len(message.Ranges) > 0 || message.Preferences == b.preferences)
 	b.publication, b.preferences = message.Publication, message.Preferences
 	b.replica.track.requestReview()
+	b.replica.reportLateLoss(message)
 	if !s.node.isRelay() && b.replica.writer == nil {
 		b.handleUnavailable(Unavailable{Ranges: message.Ranges})
 		return nil

@@ -1,6 +1,7 @@
 package moqclient
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -42,7 +43,13 @@ func (p *Publisher) newSource(name string, served *tracks) *source {
 
 func (s *source) addToNodeOnce() {
 	if e := s.publisher.endpoint; s.inner == nil {
-		s.inner = e.node.AddSource(media.SourceConfig{Broadcast: s.name, OnReady: e.loop.NewTask(s.serveDemands).Schedule})
+		s.inner = e.node.AddSource(media.SourceConfig{Broadcast: s.name, OnReady: e.loop.NewTask(s.serveDemands).Schedule, OnLateLoss: s.recordLateLoss})
+	}
+}
+
+func (s *source) recordLateLoss(trackName string) {
+	if delivery := &s.publisher.delivery; delivery.firstError == nil {
+		delivery.firstError = fmt.Errorf("%w: a viewer has requested frames of track %q of %q after they had left the cache", ErrFramesMissing, trackName, s.name)
 	}
 }
 
