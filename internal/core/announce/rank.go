@@ -12,9 +12,6 @@ import (
 // A relay that has just started lacks the publications of its previous process, and gives a returning standby the highest ID.
 // The relays that know better report that to the origin of the announced publication, which continues it under a higher ID.
 
-// hasJustStarted is true while the announced publication may itself be a standby.
-func (a *Announcer) hasJustStarted() bool { return a.clock.Now-a.clock.StartedAt < timing.Lease }
-
 // reviewMovedStandbys marks the publications that are newer than current only because their origins did not know that they continue standbys.
 // The mark outlasts the standby's earlier publication, which ends with its session. A restored ID never gets it,
 // so two origins whose neighbors disagree about the winner do not exceed each other in turn.
@@ -75,7 +72,7 @@ func (a *Announcer) requestRestoredRank(standbys []*claims.Publication, current 
 		for _, standby := range standbys {
 			standby.RaiseGate(a.clock.Now)
 		}
-	} else if !a.hasJustStarted() && current.GetRun() != 0 {
+	} else if !a.clock.IsInFirstLease() && current.GetRun() != 0 { // In the first lease, current may itself be a standby.
 		current.ReportOutranked(slices.MaxFunc(standbys, func(a, b *claims.Publication) int { return cmp.Compare(a.ID, b.ID) }).ID)
 	}
 }

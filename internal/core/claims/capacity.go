@@ -41,18 +41,16 @@ func (t *Table) NeedsCapacity(name []byte, run publisher.Run) bool {
 // and may lack their stamps, which no tree passes to it. Their lease does not outlast its first one.
 func (t *Table) CountPreviousPublications() (count int) {
 	for _, set := range t.localRoute.origin.sets {
-		if !set.IsLocal() && (set.IsLeased() || t.isInFirstLease()) {
+		if !set.IsLocal() && (set.IsLeased() || t.clock.IsInFirstLease()) {
 			count += set.CountStamped()
 		}
 	}
 	return count
 }
 
-func (t *Table) isInFirstLease() bool { return t.clock.Now-t.clock.StartedAt < timing.Lease }
-
 // IsPreviousCountDue reports whether a peer has yet to send a live set for CountPreviousPublications, which can follow the table.
 func (t *Table) IsPreviousCountDue() bool {
-	return t.isInFirstLease() &&
+	return t.clock.IsInFirstLease() &&
 		slices.ContainsFunc(t.localRoute.origin.sets, func(set *lease.Set) bool { return set.GetVersion() < set.GetLatestVersion() })
 }
 

@@ -3,8 +3,6 @@ package publisher
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // Run identifies the publisher of a publication across sessions, relays and their processes. The publications
@@ -62,10 +60,9 @@ func (r Run) replaceKind(kind Run) Run {
 	return r&^runKindMask | kind
 }
 
-// isTableComplete is false while publications of the previous process can have a lease. Their claims do not return to this relay.
-func (r *Registry) isTableComplete() bool { return r.clock.Now-r.clock.StartedAt >= timing.Lease }
-
-func (r *Registry) mayLackRecords() bool { return !r.isTableComplete() || r.table.IsSynchronizing() }
+func (r *Registry) mayLackRecords() bool {
+	return r.clock.IsInFirstLease() || r.table.IsSynchronizing()
+}
 
 // GetRun returns the Run of the session's starts with hopID, without what the origin knows of their names.
 func (s *Session) GetRun(hopID uint64) Run {
@@ -78,7 +75,7 @@ func (s *Session) GetRun(hopID uint64) Run {
 // findRun returns the Run of a start among the records of its name, and the ID of the publication that it continues, or 0.
 func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID uint64) {
 	run = s.GetRun(hopID)
-	isTableComplete, hasEnded, hasUnknownRun, liveCount := s.registry.isTableComplete(), false, false, 0
+	hasEnded, hasUnknownRun, liveCount := false, false, 0
 	var continued Record
 	for _, record := range records {
 		switch {
@@ -90,7 +87,7 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 				continued = record
 			}
 		default:
-			hasEnded = hasEnded || record.IsLocal || isTableComplete
+			hasEnded = hasEnded || record.IsLocal || !s.registry.clock.IsInFirstLease()
 		}
 	}
 	switch {

@@ -148,5 +148,8 @@ func (c *Clock) SetTime(now Time) {
 	c.Now = now
 }
 
+// IsInFirstLease is true while publications of the relay's previous process can have a lease. Their claims do not return to this relay.
+func (c *Clock) IsInFirstLease() bool { return c.Now-c.StartedAt < Lease }
+
 // RecordTick must follow SetTime once per Tick.
 func (c *Clock) RecordTick() { c.PreviousTickAt, c.TickedAt = c.TickedAt, c.Now }
