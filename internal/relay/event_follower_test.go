@@ -188,6 +188,22 @@ func TestFaultsOfFollowedRelaysEndNoLiveBroadcast(t *testing.T) {
 	})
 }
 
+func TestSecondPublisherAtAFollowedRelayTakesOverUnlessThatIsCutOff(t *testing.T) {
+	runVirtualCases(t, map[string]bool{"linked": false, "cut off": true}, func(t *testing.T, isCut bool) {
+		m := startFollowedMesh(t, 3, false)
+		m.endpoints[1].publishNames("", "x")
+		time.Sleep(4 * time.Second)
+		m.setPartition(isCut, m.endpoints[0])
+		m.endpoints[0].publishNames("", "x")
+		time.Sleep(15 * time.Second)
+		expected := []string{"start publish"}
+		if !isCut {
+			expected = append(expected, "end takeover", "start takeover")
+		}
+		require.Equal(t, expected, m.getChanges("x"))
+	})
+}
+
 func TestPauseOfAFollowedRelayLosesNoShortBroadcast(t *testing.T) {
 	runVirtualCases(t, followedVersions, func(t *testing.T, isOld bool) {
 		m := startFollowedMesh(t, 3, isOld)

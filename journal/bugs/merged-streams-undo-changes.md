@@ -9,7 +9,7 @@
 | A standby was missing for 4 s if its winner had left while the only followed relay restarted. | The end by `resync` gated every lower ID. | The publication that the relays have instead starts with that end. | A case of `TestChangeOfRelaysOutputsOnlyRealDifferences` |
 
 - **Cost:** If only one relay takes a move for an end, and is lost before it starts the name again, the name returns after 5 s.
-- **Open:** A second publisher at a followed relay that has just been cut off takes the name over until that relay reports its isolation (`TestTakeoverAtARelayThatIsCutOffRestartsNothing`). Waiting for all streams [caused reappearances](merged-streams-delay-ends.md). Waiting for two was not tried.
+- The tester's fourth find, a takeover at a relay that is cut off, has [its own entry](takeover-at-a-cut-off-relay.md).
 
 The same tester then found three more:
 

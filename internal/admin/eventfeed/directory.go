@@ -169,11 +169,20 @@ func (d *directory) countStreams(isSelected func(*stream) bool, now time.Time) (
 	return count, completeUntil
 }
 
+func (d *directory) countCountedStreams(now time.Time) (count int, completeUntil time.Time) {
+	return d.countStreams(func(s *stream) bool { return s.isCounted }, now)
+}
+
 func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
+	if e := d.entries[event.Name]; e != nil && e.hasMinorityTakeover(s) {
+		d.reconcileName(event.Name, now) // In a backlog, the other streams become overdue between two reviews.
+	}
 	e, changed := d.getEntry(event.Name), newClaim(s, event, now)
 	previous := e.takeClaim(s)
 	if event.Type != events.TypeEnd {
 		e.claims = append(e.claims, changed)
+	} else {
+		e.removeMinorityTakeover(s)
 	}
 	// A relay without the table still knows its own publishers.
 	isEndAtOrigin := event.Type == events.TypeEnd && s.isTimely() && event.OriginID == identity.DeriveRelayID(s.relayName)
@@ -188,14 +197,25 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 			e.reportedEnd = &changed
 			e.recordDispute()
 		}
-		if event.Cause == events.CauseDeparture {
+		switch event.Cause {
+		case events.CauseDeparture:
 			d.applyDeparture(event.Name, e, changed, now)
-		} else if event.Cause == events.CauseTakeover && e.live.equals(changed.publication) && e.isFollowedBy(&previous) {
-			d.outputEnd(event.Name, e, changed, now) // The successor's evidence follows this end, but not a later one.
-			e.gate.endedRun = changed.run
+		case events.CauseTakeover:
+			d.applyTakeover(event.Name, e, changed, &previous, now)
 		}
 	}
 	d.reconcileName(event.Name, now)
+}
+
+// applyTakeover takes the end of a takeover, and the claim that its stream had before.
+func (d *directory) applyTakeover(name string, e *entry, end claim, previous *claim, now time.Time) {
+	switch countedCount, _ := d.countCountedStreams(now); {
+	case 2*e.countLiveClaims() > countedCount:
+		e.minorityTakeovers = append(e.minorityTakeovers, minorityTakeover{end.stream, now})
+	case e.live.equals(end.publication) && e.isFollowedBy(previous):
+		d.outputEnd(name, e, end, now) // The successor's evidence follows this end, but not a later one.
+		e.gate.endedRun = end.run
+	}
 }
 
 // applyDeparture needs no agreement, because only the origin causes a departure.
@@ -226,6 +246,11 @@ func (d *directory) reconcileName(name string, now time.Time) {
 	if e.reportedEnd != nil && now.Sub(e.reportedEnd.receivedAt) >= silenceTimeout {
 		e.reportedEnd = nil // Another relay has kept the publication, so the end says nothing about the publisher.
 	}
+	if len(e.minorityTakeovers) > 0 {
+		if countedCount, _ := d.countCountedStreams(now); countedCount < 2 { // No other stream can have the successor's start.
+			e.minorityTakeovers = nil
+		}
+	}
 	if e.isLive() {
 		d.reviewPublication(name, e, now)
 	}
@@ -250,7 +275,7 @@ func (d *directory) reviewPublication(name string, e *entry, now time.Time) {
 	}
 	next, _ := e.selectClaim()
 	isReplaced := next != nil && (next.id > e.live.id || next.id == e.live.id && !isClaimed && !next.equals(e.live))
-	switch countedCount, completeUntil := d.countStreams(func(s *stream) bool { return s.isCounted }, now); {
+	switch countedCount, completeUntil := d.countCountedStreams(now); {
 	case isReplaced && (next.id == e.live.id || next.run.Continues(e.live.run)):
 		d.setGate(name, e, next.stream, next.cause, now)
 		moved := *next
@@ -284,6 +309,7 @@ func (d *directory) setGate(name string, e *entry, reporter *stream, cause strin
 
 func (d *directory) outputEnd(name string, e *entry, end claim, now time.Time) {
 	d.setGate(name, e, end.stream, end.cause, now)
+	e.removeMinorityTakeover(end.stream)
 	end.publication, e.live, e.reportedEnd, e.absentSince = e.live, publication{}, nil, time.Time{}
 	d.output(end.createEvent(events.TypeEnd, name))
 }

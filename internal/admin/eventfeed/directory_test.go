@@ -11,7 +11,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/events"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // script drives a directory with one stream, which each snapshot replaces, or with several that its steps name.
@@ -59,7 +58,8 @@ func (s *script) advanceTime(duration time.Duration) {
 	}
 }
 
-// runScript takes steps such as "start x 5 publish", "b: snapshot x 5 y 6", "b: pause", "b: lag 4s" and "wait 3s". Publications from 100 on belong to one run.
+// runScript takes steps such as "start x 5 publish", "b: snapshot x 5 y 6", "b: pause", "b: isolate", "b: lag 4s", "wait 3s",
+// and "suspend 3s", in which the directory does not run. Publications from 100 on belong to one run.
 // It returns the output after the first snapshot, with the waits. The differences of one snapshot are sorted by name.
 func runScript(steps ...string) []string {
 	s := &script{now: time.Unix(0, 0), named: map[string]*stream{}, paused: map[*stream]bool{}, lags: map[*stream]time.Duration{}}
@@ -76,8 +76,13 @@ func runScript(steps ...string) []string {
 			duration, _ := time.ParseDuration(words[1])
 			s.printed = append(s.printed, step)
 			s.advanceTime(duration)
+		case "suspend":
+			duration, _ := time.ParseDuration(words[1])
+			s.now = s.now.Add(duration)
 		case "lag":
 			s.lags[s.named[name]], _ = time.ParseDuration(words[1])
+		case "isolate":
+			s.named[name].health.hasTable = false
 		case "pause":
 			s.paused[s.named[name]] = true
 		case "snapshot", "partial":
@@ -235,12 +240,59 @@ func TestMoveToAnOlderPublicationNeedsAllRelays(t *testing.T) {
 	require.Equal(t, []string{"move x 101 move", "wait 9s", "move x 100 move"}, runScript(append(steps, "b: move x 100 move")...))
 }
 
+// runMinorityTakeover runs steps after the first of three relays has ended publication 1 in a takeover.
+func runMinorityTakeover(steps ...string) []string {
+	return runScript(append([]string{"snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "end x 1 takeover"}, steps...)...)
+}
+
 func TestTakeoverAtARelayThatIsCutOffRestartsNothing(t *testing.T) {
-	var violation error
-	if printed := runScript("snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "end x 1 takeover", "start x 2 takeover"); len(printed) > 0 {
-		violation = fmt.Errorf("two of three relays keep the first publication, but the output is %q", printed)
+	require.Equal(t, []string{"wait 3s", "wait 9s"},
+		runMinorityTakeover("start x 2 takeover", "end x 2 takeover", "start x 3 takeover", "wait 3s", "isolate", "wait 9s"))
+}
+
+func TestTakeoverNeedsTwoOfThreeRelays(t *testing.T) {
+	for name, testCase := range map[string]struct{ steps, expected []string }{
+		"the second relay has the end and the start": {
+			[]string{"start x 2 takeover", "wait 100ms", "b: end x 1 takeover", "wait 200ms", "b: start x 2 takeover", "c: end x 1 takeover", "c: start x 2 takeover", "wait 9s"},
+			[]string{"wait 100ms", "end x 1 takeover", "wait 200ms", "start x 2 takeover", "wait 9s"},
+		},
+		"the second relay falls silent before its start": {
+			[]string{"start x 2 takeover", "b: end x 1 takeover", "b: pause", "c: end x 1 takeover", "wait 200ms", "c: start x 2 takeover", "wait 9s"},
+			[]string{"end x 1 takeover", "wait 200ms", "start x 2 takeover", "wait 9s"},
+		},
+		"both other relays fall silent before their starts": {
+			[]string{"start x 2 takeover", "b: end x 1 takeover", "b: pause", "c: pause", "wait 1.9s", "wait 200ms"},
+			[]string{"end x 1 takeover", "wait 1.9s", "wait 200ms", "start x 2 takeover"},
+		},
+		"both publishers leave between the ends of two relays": {
+			[]string{"b: end x 1 takeover", "start x 2 takeover", "wait 200ms", "end x 2 departure", "c: end x 1 departure", "wait 9s"},
+			[]string{"end x 1 takeover", "wait 200ms", "wait 9s"},
+		},
+		"the successor vanishes, and the first publisher leaves": {
+			[]string{"start x 2 takeover", "b: end x 1 departure", "c: end x 1 departure", "wait 4.75s", "end x 2 timeout", "wait 9s"},
+			[]string{"end x 1 departure", "wait 4.75s", "wait 9s"},
+		},
+		"the first relay returns to the first publisher, and later has a new one": {
+			[]string{"start x 1 failover", "end x 1 departure", "start x 3 publish"}, []string{"end x 1 departure", "start x 3 publish"},
+		},
+		"a partition keeps the successor from the other relays": {
+			[]string{"start x 2 takeover", "wait 4s", "wait 1s"}, []string{"wait 4s", "wait 1s", "end x 1 resync", "start x 2 takeover"},
+		},
+	} {
+		require.Equal(t, testCase.expected, runMinorityTakeover(testCase.steps...), name)
 	}
-	testsupport.ExpectFailure(t, violation)
+}
+
+// The command resumes from a pause, and reads the backlog of one stream before those of the others.
+func TestBacklogOfOneStreamKeepsItsTakeover(t *testing.T) {
+	require.Equal(t, []string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover"},
+		runScript("snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "suspend 1.5s", "lag 1.4s", "end x 1 takeover", "start x 2 takeover",
+			"lag 0s", "end x 2 departure", "start x 1 failover"))
+}
+
+func TestSilentRelaysDelayNoTakeover(t *testing.T) {
+	require.Equal(t, []string{"wait 400ms", "end x 1 takeover", "start x 2 takeover"},
+		runScript("snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "b: pause", "c: pause", "wait 400ms", "end x 1 takeover", "start x 2 takeover"))
 }
 
 func TestOneReviewVisitsABoundedNumberOfNames(t *testing.T) {

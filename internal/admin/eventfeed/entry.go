@@ -85,6 +85,15 @@ type entry struct {
 	// absentSince is zero unless live is in no counted stream.
 	absentSince time.Time
 	gate        *gate
+	// minorityTakeovers has the streams whose latest end is a takeover that most of the others lacked.
+	minorityTakeovers []minorityTakeover
+}
+
+// minorityTakeover may be that of a relay that is cut off, and has yet to report its isolation. It ends nothing.
+// The evidence for its successor can precede the end that is output later, so that start must come from another stream.
+type minorityTakeover struct {
+	stream     *stream
+	receivedAt time.Time
 }
 
 func (e *entry) isLive() bool { return e.live.id != 0 }
@@ -103,11 +112,27 @@ func (e *entry) takeClaim(s *stream) (taken claim) {
 	return taken
 }
 
-// isClaimed reports whether a counted stream has e.live. An overdue stream does not delay an end that another has reported.
-func (e *entry) isClaimed() bool {
-	return slices.ContainsFunc(e.claims, func(c claim) bool {
-		return c.stream.isCounted && c.equals(e.live) && (e.reportedEnd == nil || !c.stream.isOverdue())
+// countLiveClaims returns the number of counted streams that have e.live. An overdue stream does not delay an end that another has reported.
+func (e *entry) countLiveClaims() (count int) {
+	for _, c := range e.claims {
+		if c.stream.isCounted && c.equals(e.live) && (e.reportedEnd == nil || !c.stream.isOverdue()) {
+			count++
+		}
+	}
+	return count
+}
+
+func (e *entry) isClaimed() bool { return e.countLiveClaims() > 0 }
+
+// hasMinorityTakeover is true until s has outlasted the lease of a successor that left before other relays had heard it.
+func (e *entry) hasMinorityTakeover(s *stream) bool {
+	return slices.ContainsFunc(e.minorityTakeovers, func(takeover minorityTakeover) bool {
+		return takeover.stream == s && s.completeUntil.Sub(takeover.receivedAt) < endPropagation
 	})
+}
+
+func (e *entry) removeMinorityTakeover(s *stream) {
+	e.minorityTakeovers = slices.DeleteFunc(e.minorityTakeovers, func(takeover minorityTakeover) bool { return takeover.stream == s })
 }
 
 // recordDispute follows an end of e.live in one stream.
@@ -119,12 +144,12 @@ func (e *entry) recordDispute() {
 	}
 }
 
-// selectClaim returns the newest publication that may start, or nil, and whether the gate holds one back.
+// selectClaim returns the newest publication that may start, or nil, and whether one is held back.
 func (e *entry) selectClaim() (selected *claim, isGated bool) {
 	for index := range e.claims {
 		switch c := &e.claims[index]; {
 		case !c.stream.isCounted || c.equals(e.live):
-		case !e.gate.admitsClaim(c):
+		case !e.gate.admitsClaim(c) || e.hasMinorityTakeover(c.stream):
 			isGated = true
 		case selected == nil || c.id > selected.id:
 			selected = c

@@ -1,0 +1,16 @@
+# A takeover at a relay that is cut off replaced the reachable publisher at `events`
+
+- **Found by** a model tester of the clients. The command of 0.4, which reads one relay, does not have it.
+- **How it showed:** A second publisher started at a followed relay 0 to 1.2 s after its links were cut. The command ended the reachable publication, and started it again 6 to 7 s later.
+- **Cause:** The relay counts until it reports its isolation, and one stream's takeover needed no agreement.
+- **Fix:** A takeover ends nothing while most of the counted streams keep the publication. The second stream's end is output, and the start must come from a stream that ended the name no earlier.
+  [Taking it from the first](merged-streams-delay-ends.md) caused reappearances. The first stream's claims count again after 5 s, at its next end, or once the others are overdue or lost.
+- **Test:** `TestTakeoverAtARelayThatIsCutOffRestartsNothing`, `TestTakeoverNeedsTwoOfThreeRelays`, `TestSecondPublisherAtAFollowedRelayTakesOverUnlessThatIsCutOff`. The tester's case failed with three delays before, and with none after.
+- **A wrong first version** lost takeovers when the command had been paused, and read one stream's backlog first (`TestBacklogOfOneStreamKeepsItsTakeover`). The tester's soak showed that.
+- **Cost:** A takeover has the time of the second relay instead of the first, and one that only one relay sees is not reported. In a partition that leaves one relay with the newer publisher,
+  the takeover is 5 s late, and the name is absent for the rest of that time if the older publisher leaves. With two counted streams, one still decides.
+
+## One rule for the gate
+
+A review suggested that `gate.admitsClaim` needs no cases by cause, only that the stream is complete up to the gate's time. That is too weak:
+it shows that a relay's changes have arrived, not that the end has reached that relay. In place of the two cases by cause, it fails two tests with the start of an ended run. In place of all cases, it fails five.
