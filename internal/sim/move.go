@@ -122,14 +122,30 @@ func (c *movingClient) getLatestSession() *publisher { return c.sessions[len(c.s
 
 func (p *publisher) isConnected() bool { return p.process.publishers[p.name] == p }
 
-// connectToNextRelay reports whether a relay has accepted the client. The checker allows a relay one publisher of a name.
-func (c *movingClient) connectToNextRelay() bool {
+// listNextRelays returns those that accept the client. The checker allows a relay one publisher of a name.
+func (c *movingClient) listNextRelays() []*relay {
 	s := c.simulation
-	candidates := slices.DeleteFunc(slices.Clone(s.relays), func(r *relay) bool {
+	return slices.DeleteFunc(slices.Clone(s.relays), func(r *relay) bool {
 		p, first := r.latest, s.movingClients[clientKey{r.index, c.name}]
 		isExcluded := first != c && (c.hasOneAddress || first != nil && first.hasOneAddress)
 		return p.hasExited || p.isDraining || p.isPaused || p.publishers[c.name] != nil || isExcluded
 	})
+}
+
+// wouldExcludeAnother reports whether a move would take a relay that another client of the name needs in order to return within its lease.
+func (c *movingClient) wouldExcludeAnother() bool {
+	s, disconnectedCount := c.simulation, 0
+	for _, r := range s.relays {
+		if other := s.movingClients[clientKey{r.index, c.name}]; other != nil && !other.hasLeft && !other.hasOneAddress && !other.getLatestSession().isConnected() {
+			disconnectedCount++
+		}
+	}
+	return s.hasTimelyMoves && len(c.listNextRelays()) <= disconnectedCount
+}
+
+// connectToNextRelay reports whether a relay has accepted the client.
+func (c *movingClient) connectToNextRelay() bool {
+	s, candidates := c.simulation, c.listNextRelays()
 	if len(candidates) == 0 {
 		return false
 	}
@@ -148,7 +164,7 @@ func (c *movingClient) moveInGoodOrder() {
 	if s.now >= s.epilogueAt {
 		return
 	}
-	if previous.isConnected() && c.connectToNextRelay() {
+	if previous.isConnected() && !c.wouldExcludeAnother() && c.connectToNextRelay() {
 		c.retireSession(previous)
 	}
 	c.scheduleStep(c.source.drawDuration(0, drawElement(c.source, time.Second, maxMoveInterval)), c.moveInGoodOrder)

@@ -94,6 +94,11 @@ func TestMoveDuringATransitCrashIsNoRestart(t *testing.T) {
 	}
 }
 
+// The standby moves three times within 120 ms, while the winner has no session.
+func TestMovesOfAStandbyLeaveARelayForTheWinner(t *testing.T) {
+	require.Empty(t, Run(withBuild(generateMoves, trace.NewBuild)(88003366), Options{}).Violations)
+}
+
 // In 253 a standby moves again just after its rank was corrected. In 580, 682 and 1947 its restarted relay has announced it before that.
 // In 1614 that relay lacks the older standby, and in 1634 the highest ID of a standby is at a relay that has exited.
 // In 5621 the winner's origin crashes after the end of the corrected ID. In 61002955 a standby returns during a failover, so two publishers are reported as outranked.
