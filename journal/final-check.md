@@ -40,9 +40,9 @@ The others were not traced.
 
 ## Simulated schedules
 
-| Schedules | Failures, none traced |
+| Schedules | Failures |
 | --- | --- |
-| 165,000 of announcements, in ten families, 20,000 of them with 0.4 | 6: late starts (`general` 121054364, 121062850), the start of an ended publication (121028158), a name that is stale for 0.5 s with 0.4 (122019085), a false end (`second-cut` 127003862), and a route that does not converge (`detour` 130004404) |
+| 165,000 of announcements, in ten families, 20,000 of them with 0.4 | 6: late starts (`general` 121054364, 121062850), the start of an ended publication (121028158), a name that is stale for 0.5 s with 0.4 (122019085), a false end (`second-cut` 127003862), and a route that does not converge (`detour` 130004404). They were [traced later](bugs/seven-failing-schedules.md). |
 | 200,000 of media | 5 false confirmations: a takeover has kept objects from a viewer (1300021110, 1300001084, and 1300015373 in two tests), or a viewer has lost one (1300003897). Earlier reports of the first kind were [a gap of the checker](takeover-notices.md). |
 | 25,000 of media with 0.3 | None |
 

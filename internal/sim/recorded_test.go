@@ -31,7 +31,7 @@ func TestRecordedSchedulesPass(t *testing.T) {
 	runRecordedSchedules(t, "passing", 40, func(t *testing.T, violation error) { require.NoError(t, violation) })
 }
 
-// Each of these schedules fails with 0.3 to 13% of its seeds. The search ends at the first, and is long enough for any change of the core that is no fix.
+// Each of these schedules fails with at least 0.3% of its seeds. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestRecordedSchedulesOfKnownIssues(t *testing.T) {
 	runRecordedSchedules(t, "open", 3000, func(t *testing.T, violation error) { testsupport.ExpectFailure(t, violation) })
 }
