@@ -25,11 +25,13 @@ func IsPortClosed(err error) bool {
 // dialFromAnyPort dials from the listening port, by which the peer recognizes this relay. A stale NAT entry or one broken
 // member of a link aggregate drops only that 5-tuple, so after a timeout it dials from a new port, if a probe has shown that to work.
 func (e *Endpoint) dialFromAnyPort(ctx context.Context, address netip.AddrPort) (*session, error) {
-	var probedAddress *net.UDPAddr
+	probeContext, closeProbe := context.WithCancel(context.Background())
+	defer closeProbe()
+	var probe *net.UDPConn
 	probeResult := make(chan error, 1)
 	defer time.AfterFunc(quic.HandshakeTimeout-probeDuration, func() {
 		var err error
-		probedAddress, err = e.probeFromNewPort(address)
+		probe, err = e.probeFromNewPort(probeContext, address)
 		probeResult <- err
 	}).Stop()
 	s, err := e.runHandshake(ctx, address, nil)
@@ -41,7 +43,8 @@ func (e *Endpoint) dialFromAnyPort(ctx context.Context, address netip.AddrPort) 
 	} else if probeErr != nil {
 		return nil, err
 	}
-	connection, err := net.ListenUDP("udp", probedAddress)
+	probe.Close() // It is connected, and the session's socket must not be.
+	connection, err := net.ListenUDP("udp", probe.LocalAddr().(*net.UDPAddr))
 	if err != nil {
 		return nil, err
 	}
@@ -52,19 +55,19 @@ func (e *Endpoint) dialFromAnyPort(ctx context.Context, address netip.AddrPort) 
 	return e.runHandshake(ctx, address, socket)
 }
 
-// probeFromNewPort returns a local address that has had an answer from address.
-func (e *Endpoint) probeFromNewPort(address netip.AddrPort) (*net.UDPAddr, error) {
+// probeFromNewPort returns a socket that has had an answer from address. It keeps its port from other sockets until ctx ends.
+func (e *Endpoint) probeFromNewPort(ctx context.Context, address netip.AddrPort) (*net.UDPConn, error) {
 	localAddress := *e.localAddress.(*net.UDPAddr)
 	localAddress.Port = 0
 	connection, err := net.DialUDP("udp", &localAddress, net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return nil, err
 	}
-	defer connection.Close()
+	context.AfterFunc(ctx, func() { connection.Close() })
 	_, writeErr := connection.Write(quic.BuildVersionProbe())
 	if err := errors.Join(writeErr, connection.SetReadDeadline(time.Now().Add(probeDuration))); err != nil {
 		return nil, err
 	}
 	_, err = connection.Read(make([]byte, quic.MaxDatagramBytes))
-	return connection.LocalAddr().(*net.UDPAddr), err
+	return connection, err
 }

@@ -1,6 +1,7 @@
 package peerquic
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync/atomic"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
 // startBlockingProxy forwards between listener and its last sender, and drops the datagrams of blocked.
@@ -36,6 +39,11 @@ func TestDialPassesADeadFiveTupleAndReleasesItsPort(t *testing.T) {
 	authority := createAuthority(t)
 	dialer, listener := startEndpoint(t, createOptions(t, authority, "a")), startEndpoint(t, createOptions(t, authority, "b"))
 	var dialAddress atomic.Pointer[net.UDPAddr]
+	defer time.AfterFunc(quic.HandshakeTimeout-probeDuration/2, func() { // Another socket asks for the port between the probe and the dial.
+		if socket, err := net.ListenUDP("udp", dialAddress.Load()); err == nil {
+			context.AfterFunc(t.Context(), func() { socket.Close() })
+		}
+	}).Stop()
 	dialed, err := dialer.Dial(t.Context(), startBlockingProxy(t, listener.GetLocalAddress(), dialer.GetLocalAddress(), &dialAddress))
 	require.NoError(t, err)
 	accepted, err := listener.Accept(t.Context())
