@@ -46,10 +46,10 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 			next.Records[name] = relay.copyAsPending()
 		}
 	}
-	for name, change := range next.VersionChanges {
-		if goal.IsRollback && change.Original.Version == goal.Expected.Version {
-			next.Records[name] = cmp.Or(next.Records[name], change).copyAsPending()
-			next.Records[name].Original = change.Original
+	for name, changes := range next.VersionChanges {
+		if index := findChangeFrom(changes, goal.Expected.Version); goal.IsRollback && index >= 0 {
+			next.Records[name] = cmp.Or(next.Records[name], changes[len(changes)-1]).copyAsPending()
+			next.Records[name].Original = changes[index].Original
 		}
 	}
 	next.IsLimitedToRecords = goal.IsRollback && (s.IsLimitedToRecords || !s.Goal.IsRollback && len(s.Goal.Command) > 0)
@@ -69,18 +69,28 @@ func (r *record) hasChangedVersion() bool {
 	return r.Original.Version != "" && r.Original.Version != r.Process.Version
 }
 
+// findChangeFrom returns the index of the change that began at version, or -1.
+func findChangeFrom(changes []*record, version string) int {
+	return slices.IndexFunc(changes, func(change *record) bool { return change.Original.Version == version })
+}
+
 // collectVersionChanges returns s.VersionChanges with the results of s.Goal.
-func (s *State) collectVersionChanges() map[string]*record {
-	changes := map[string]*record{}
-	maps.Copy(changes, s.VersionChanges)
+func (s *State) collectVersionChanges() map[string][]*record {
+	collected := map[string][]*record{}
+	maps.Copy(collected, s.VersionChanges)
 	for name, relay := range s.Records {
-		if !s.Goal.IsRollback && relay.hasChangedVersion() {
-			changes[name] = relay
-		} else if change := changes[name]; change != nil && relay.Phase == phaseReplaced && relay.Process.Version == change.Original.Version {
-			delete(changes, name)
+		changes := collected[name]
+		if index := findChangeFrom(changes, relay.Process.Version); relay.Phase == phaseReplaced && index >= 0 {
+			changes = changes[:index]
+		}
+		if !s.Goal.IsRollback && relay.hasChangedVersion() && findChangeFrom(changes, relay.Original.Version) < 0 {
+			changes = append(slices.Clip(changes), relay)
+		}
+		if collected[name] = changes; len(changes) == 0 {
+			delete(collected, name)
 		}
 	}
-	return changes
+	return collected
 }
 
 // collectUpgrade returns the records of s.Goal, and those of s.Finished if s.Goal has only continued that.

@@ -124,6 +124,28 @@ func TestRollbackToAVersionRevertsItsUpgradeAfterAnyOtherRuns(t *testing.T) {
 	}
 }
 
+func TestRollbackToAVersionRevertsTheLaterUpgradesToo(t *testing.T) {
+	for _, isPatchReverted := range []bool{false, true} {
+		runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+			upgrade := m.newRollout("new")
+			upgrade.Options.Expected.Protocol = "v2"
+			require.NoError(t, upgrade.ReplaceRelays(t.Context()))
+			patch := m.newRollout("next")
+			patch.Options.OnlyPatterns = []string{"g00"}
+			require.NoError(t, patch.ReplaceRelays(t.Context()))
+			if isPatchReverted {
+				rollback := m.newRollout("new")
+				rollback.Options.IsRollback = true
+				require.NoError(t, rollback.ReplaceRelays(t.Context()))
+			}
+			rollback := m.newRollout("old")
+			rollback.Options.Expected.Version = "old"
+			require.NoError(t, rollback.ReplaceRelays(t.Context()))
+			require.Contains(t, m.output.String(), "20 relays: 20 with old v1")
+		})
+	}
+}
+
 func TestRollbackWithoutARecordedRelayFails(t *testing.T) {
 	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
 		m.savedState = []byte(`{"format_version":1,"goal":{"command":["deploy","new"],"expected":{"version":"new"}},"finished":true,"relays":{}}`)

@@ -60,8 +60,8 @@ type State struct {
 	IsLimitedToRecords bool `json:"limited_to_relays"`
 	// Finished is the upgrade that had finished when Goal began.
 	Finished upgrade `json:"finished_upgrade,omitzero"`
-	// VersionChanges holds, by name, the last upgrade before Goal that has changed a relay's version and has not been reverted.
-	VersionChanges map[string]*record `json:"version_changes,omitempty"`
+	// VersionChanges holds, by name, the upgrades before Goal that have changed a relay's version and have not been reverted, oldest first.
+	VersionChanges map[string][]*record `json:"version_changes,omitempty"`
 	// NamesByAddress holds each relay that a run of Goal has seen, by its admin address or else its name. Its neighbors forget a dead one when they restart.
 	NamesByAddress map[string]string `json:"names_by_address,omitempty"`
 }
@@ -123,11 +123,16 @@ func (d Directory) LoadState() (*State, error) {
 	if state.FormatVersion != stateFormatVersion || state.Records == nil {
 		return nil, fmt.Errorf("%s: expected the state of a rollout with format_version %d, got %d", path, stateFormatVersion, state.FormatVersion)
 	}
-	for _, records := range []map[string]*record{state.Records, state.Finished.Records, state.VersionChanges} {
+	recordsByName := map[string][]*record{}
+	maps.Copy(recordsByName, state.VersionChanges)
+	for _, records := range []map[string]*record{state.Records, state.Finished.Records} {
 		for name, relay := range records {
-			if relay == nil || relay.Process == nil {
-				return nil, fmt.Errorf("%s: relay %q has no member \"process\"", path, name)
-			}
+			recordsByName[name] = append(slices.Clip(recordsByName[name]), relay)
+		}
+	}
+	for name, records := range recordsByName {
+		if slices.ContainsFunc(records, func(relay *record) bool { return relay == nil || relay.Process == nil }) {
+			return nil, fmt.Errorf("%s: relay %q has no member \"process\"", path, name)
 		}
 	}
 	return state, nil
