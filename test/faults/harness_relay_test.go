@@ -128,6 +128,16 @@ func (r *relayProcess) stopProcess(t *testing.T, signal syscall.Signal) {
 	require.NoError(t, err)
 }
 
+// suspendProcess sends SIGSTOP, and returns once every thread has stopped. Until then the relay still answers packets.
+func (r *relayProcess) suspendProcess(t *testing.T) {
+	t.Helper()
+	require.NoError(t, r.Signal(syscall.SIGSTOP))
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(r.Pid, &status, syscall.WUNTRACED, nil)
+	require.NoError(t, err)
+	require.True(t, status.Stopped(), "the wait status is %#x, expected a stop", status)
+}
+
 // pauseProcess returns when the relay has resumed. Any goroutine may call it.
 func (r *relayProcess) pauseProcess(t *testing.T, duration time.Duration) {
 	assert.NoError(t, r.Signal(syscall.SIGSTOP))

@@ -198,7 +198,7 @@ func TestShutdownDuringAnOutageOfTheOriginDeliversTheLastFrames(t *testing.T) {
 			origin, edge, _ := startLinkedRelays(t, netem.Properties{})
 			track, viewer := publishManualTrack(t, origin.clientAddress), startCountingViewer(t, edge.clientAddress)
 			viewer.receiveFirstFrame(t, track)
-			require.NoError(t, origin.Signal(syscall.SIGSTOP))
+			origin.suspendProcess(t)
 			track.writeGroups(t, 10)
 			result := make(chan error, 1)
 			go func() { result <- track.completeTrack(t) }()
