@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -101,6 +102,27 @@ func TestStandbysOfTwoBordersDoNotDisplaceEachOtherForever(t *testing.T) {
 		assert.Empty(t, result.Violations, delay)
 		assert.LessOrEqual(t, result.ExternalEnds, 5, "delay %v: at most one for each of the takeover, the cut and the three departures", delay)
 	}
+}
+
+// No border can tell the departure from a failed route, so the successor waits for the lease and then for its gate.
+func TestPublisherThatReturnsAtAnotherExternalRelayStartsInTime(t *testing.T) {
+	const returnAt = 5500 * time.Millisecond
+	var violation error
+	for seed := range uint64(8) { // The IDs are random, and a higher one takes over.
+		g := &generator{random: newRandom(seed, "return"), schedule: &trace.Trace{}}
+		g.addNamedPaths("X-a-c Y-a")
+		g.addEvent(trace.Event{Type: trace.Publish, Name: "live"})
+		g.addEvent(trace.Event{Type: trace.Unpublish, Time: returnAt - 500*time.Millisecond, Name: "live"})
+		g.addEvent(trace.Event{Type: trace.Publish, Time: returnAt, Relay: g.getNamedRelay("Y"), Name: "live"})
+		result := Run(g.finishExternalSchedule(seed), Options{})
+		require.Empty(t, result.Violations)
+		for _, observation := range result.History.Observations[g.getNamedRelay("c")] {
+			if delay := observation.Time - returnAt; observation.Type == history.Active && delay > check.StartLimit {
+				violation = fmt.Errorf("seed %d starts the successor after %v", seed, delay)
+			}
+		}
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 // N discards the hop list as a loop. To repeat it would restart the name for the subscribers of M, which has no other route.

@@ -102,16 +102,30 @@ func (p *Publication) GetEvidenceGate() timing.Time {
 // IsReplacedAtBorders reports whether no border verifies the publication any more, but one verifies another publisher of its name
 // at the same origin. An external relay states no departure, and offers one publisher at a time, so that is its successor.
 func (p *Publication) IsReplacedAtBorders() bool {
+	successor := p.findSuccessorAtBorders()
+	return successor != nil && successor.GetHeardAt() >= p.GetHeardAt()
+}
+
+// AwaitReplacementAtBorders asks for Listener.HandleChange once a stamp makes IsReplacedAtBorders true.
+// The first evidence of a successor, which is a query's, is older than the last one of a probed predecessor.
+func (p *Publication) AwaitReplacementAtBorders() {
+	if successor := p.findSuccessorAtBorders(); successor != nil {
+		successor.AwaitEvidence(p.GetHeardAt())
+	}
+}
+
+// findSuccessorAtBorders returns the candidate of IsReplacedAtBorders that has the newest evidence, or nil.
+func (p *Publication) findSuccessorAtBorders() (found *Publication) {
 	if !p.origin.hasProxySet() || p.HasUniqueID() || p.isListed() {
-		return false
+		return nil
 	}
 	for successor := range p.IterateSiblings() {
 		isStandby := successor.origin == p.origin && successor.ID < p.ID // A higher ID takes over by itself.
-		if isStandby && successor.IsRouted() && successor.isListed() && successor.GetHeardAt() >= p.GetHeardAt() {
-			return true
+		if isStandby && successor.IsRouted() && successor.isListed() && (found == nil || successor.GetHeardAt() > found.GetHeardAt()) {
+			found = successor
 		}
 	}
-	return false
+	return found
 }
 
 func (p *Publication) isListed() bool {

@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,30 +13,36 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 const foreignOriginID, foreignPublicationID = 77, 9
 
+// queryAge is that of the evidence from a border's query.
+const queryAge = 1350 * time.Millisecond
+
 // scriptedBorder has the names of one foreign publisher.
 type scriptedBorder struct {
 	*nodetest.Relay
-	peer    *claims.Peer
-	members map[string]*lease.ProxyMember
+	publicationID uint64
+	peer          *claims.Peer
+	members       map[string]*lease.ProxyMember
 }
 
 func addScriptedBorder(r *nodetest.Relay) scriptedBorder {
-	b := scriptedBorder{r, r.Table.AddExternalPeer(claims.PeerConfig{ID: foreignOriginID}), map[string]*lease.ProxyMember{}}
+	b := scriptedBorder{r, foreignPublicationID, r.Table.AddExternalPeer(claims.PeerConfig{ID: foreignOriginID}), map[string]*lease.ProxyMember{}}
 	b.peer.SetExternalDistance(foreignOriginID, 1)
 	return b
 }
 
 func (b scriptedBorder) renewName(name string, heardAt timing.Time) {
 	if b.members[name] == nil {
-		b.members[name] = &lease.ProxyMember{ID: lease.GetProxyID(claims.ComputePublicationKey(name, foreignPublicationID))}
-		b.peer.HandleClaim(chain.Chain{foreignOriginID}, foreignPublicationID, 0, []byte(name))
+		b.members[name] = &lease.ProxyMember{ID: lease.GetProxyID(claims.ComputePublicationKey(name, b.publicationID))}
+		b.peer.HandleClaim(chain.Chain{foreignOriginID}, b.publicationID, 0, []byte(name))
 	}
-	b.Table.Leases.RenewProxyMember(b.members[name], lease.ProxySource{OriginID: foreignOriginID, HopCount: 1}, heardAt)
+	b.Table.Leases.RenewProxyMember(b.members[name], lease.ProxySource{OriginID: foreignOriginID, HopCount: 1, Path: b.publicationID}, heardAt)
 	b.Table.Leases.StampProxySets()
 }
 
@@ -53,7 +60,7 @@ func TestProxySetsLeaseTheNamesOfAForeignPublisherSeparately(t *testing.T) {
 			for range duration / timing.Tick {
 				for _, border := range borders {
 					for _, name := range names {
-						border.renewName(name, m.Now-1350*time.Millisecond)
+						border.renewName(name, m.Now-queryAge)
 					}
 				}
 				m.AdvanceTime(timing.Tick)
@@ -71,6 +78,48 @@ func TestProxySetsLeaseTheNamesOfAForeignPublisherSeparately(t *testing.T) {
 		require.Equal(t, []string{"-x"}, collectEvents(3500*time.Millisecond, "y"))
 		require.Empty(t, collectEvents(20*time.Second, "y"))
 	})
+}
+
+// measureSuccession returns the time in which the last relay of m starts a successor with a lower ID, whose evidence is always
+// queryAge old. It follows 0.5 s after a predecessor whose evidence has had no age, as that of a probe.
+func measureSuccession(m *nodetest.Mesh) time.Duration {
+	border, edge := addScriptedBorder(m.Relays[0]), m.Relays[len(m.Relays)-1]
+	for range 8 * time.Second / timing.Tick {
+		border.renewName("x", m.Now)
+		m.AdvanceTime(timing.Tick)
+	}
+	border.peer.HandleWithdrawal(border.FindAnnounced("x"))
+	border.members["x"].Remove()
+	border.Table.Leases.StampProxySets()
+	m.AdvanceTime(2 * timing.Tick)
+	clear(border.members)
+	border.publicationID--
+	startedAt := m.Now
+	for m.Now-startedAt < timing.Retention {
+		if p := edge.FindAnnounced("x"); p != nil && p.ID == border.publicationID {
+			break
+		}
+		border.renewName("x", m.Now-queryAge)
+		m.AdvanceTime(timing.Tick)
+	}
+	return m.Now - startedAt
+}
+
+func TestSuccessorOfAProbedForeignPublisherStartsInTime(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		require.LessOrEqual(t, measureSuccession(nodetest.NewPath(t, 3, isV1)), check.StartLimit)
+	})
+}
+
+// The gate of the predecessor's end needs evidence from 0.4 s later, which is queryAge and a round trip old on its arrival.
+func TestForeignSuccessorWithoutProbesStartsInTimeOnALongPath(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	m.Relays[0].GetEndpoint(m.Relays[1]).SetDelay(450 * time.Millisecond)
+	var violation error
+	if delay := measureSuccession(m); delay > check.StartLimit {
+		violation = fmt.Errorf("the successor starts after %v", delay)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestProxySetGivesNoMemberLaterEvidenceThanItsOwn(t *testing.T) {
