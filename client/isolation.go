@@ -68,13 +68,16 @@ func (c *Client) hasIsolatedSession() bool {
 	return c.isolatedSession != nil && c.isolatedSession.Context().Err() == nil
 }
 
-// isHeardOnlyAtIsolatedRelayLocked reports whether next must not take over the entry of name, because its relay is going to end that publication.
+// isHeardOnlyAtIsolatedRelayLocked reports whether next must not replace the entry of name, because its
+// relay no longer hears that publication. It is then going to end it, and may announce a standby instead.
 func (v *view) isHeardOnlyAtIsolatedRelayLocked(name string, next entry) bool {
 	current, isShown := v.entries[name]
-	if !isShown || current.source.session != v.client.isolatedSession || next.source.session == current.source.session || next.publicationID != current.publicationID {
+	switch {
+	case !isShown || current.source.session != v.client.isolatedSession || next.source.session == current.source.session || next.source.leases == nil:
 		return false
+	case next.publicationID != current.publicationID:
+		return next.publicationID < current.publicationID && !current.isSameBroadcast(next)
 	}
 	heardAt := next.source.getHeardAt(next)
-	isOlder := current.source.leases == nil || heardAt.Before(current.source.getHeardAt(current))
-	return next.source.leases != nil && isOlder && heardAt.Before(v.client.replacementTime)
+	return heardAt.Before(v.client.replacementTime) && (current.source.leases == nil || heardAt.Before(current.source.getHeardAt(current)))
 }

@@ -129,7 +129,7 @@ func (v *view) releaseStartLocked(name string, held *heldStart) {
 
 // startEntryLocked shows next, unless it must first end another broadcast. Both publishers may have left by then, so it needs a later lease.
 func (v *view) startEntryLocked(name string, next entry) {
-	if current, isShown := v.entries[name]; isShown && !current.isSameBroadcast(next) && next.source.leases != nil {
+	if current, isShown := v.entries[name]; isShown && !current.isSameBroadcast(next) && v.isWatched && next.source.leases != nil {
 		v.removeEntryLocked(name, nil)
 		next.source.heldStarts[name] = &heldStart{next}
 	} else {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -112,6 +113,32 @@ func TestWatchThatLeavesAnIsolatedRelayKeepsTheFramesOfAPublisherThatStays(t *te
 			require.NoError(t, recorder.checkNoEnd())
 		})
 	}
+}
+
+// Subscribe has an announce stream of its own. The fallback announces the standby from the end of the winner's lease until the repair.
+func TestSubscribeThatLeavesAnIsolatedRelayKeepsItsWinner(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		hub, edge, path := startEdgeWithOneLink(t)
+		require.NoError(t, dialClient(t, hub.clientAddress).Publish(newPeriodicProducer([]byte("standby")), "x", "remote"))
+		time.Sleep(time.Second)
+		require.NoError(t, dialClient(t, edge.clientAddress).Publish(newPeriodicProducer([]byte("winner")), "x"))
+		time.Sleep(time.Second)
+		viewer := dialClient(t, edge.clientAddress, hub.clientAddress)
+		recordWatch(t, viewer, "remote")
+		var payloads sync.Map
+		go func() {
+			_ = viewer.Subscribe(t.Context(), "x", "data", func(frame client.Frame) { payloads.Store(string(frame.Payload), true) })
+		}()
+		time.Sleep(maxEndDelay)
+		path.setProperties(netem.Properties{IsCut: true})
+		time.Sleep(9 * time.Second)
+		path.setProperties(netem.Properties{})
+		time.Sleep(15 * time.Second)
+		_, hasWinner := payloads.Load("winner")
+		_, hasStandby := payloads.Load("standby")
+		require.True(t, hasWinner)
+		require.False(t, hasStandby)
+	})
 }
 
 func TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated(t *testing.T) {
