@@ -58,9 +58,10 @@ func (v *view) isProvenLocked(name string, next entry) bool {
 
 // holdStartLocked reports whether a start must wait, and then arranges for its release.
 func (v *view) holdStartLocked(name string, next entry) bool {
-	source, held := next.source, &heldStart{next}
+	source := next.source
 	if v.mayBeReturningStandbyLocked(name, next) {
 		v.recordProgressLocked()
+		held := &heldStart{next}
 		if source.heldStarts[name] = held; !v.isWatched { // No lease report releases it.
 			time.AfterFunc(reconnectGrace, func() { v.changeEntries(func() { v.releaseStartLocked(name, held) }) })
 		}
@@ -70,6 +71,7 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 	if !wasLost || lost.reporter == source.session {
 		return false
 	}
+	held := &heldStart{next}
 	isNewer := next.publicationID > lost.maxPublicationID
 	if isNewer && v.isProvenLocked(name, next) { // An older one waits for the next report, which a takeover may precede.
 		return false
