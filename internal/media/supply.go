@@ -174,13 +174,27 @@ func (u *upstream) handleRecord(record Record) {
 		return
 	}
 	u.requested.Remove(record.Range)
-	hasCaughtUp := r.storeRecord(record) && record.Kind == RecordObject || record.Range.End == r.head
+	isNewObject := r.storeRecord(record) && record.Kind == RecordObject
+	if isNewObject && r.hasEnded() && r.header.Properties.IsOrdered {
+		r.reportBacklogProgress(record.Range)
+	}
+	hasCaughtUp := isNewObject || record.Range.End == r.head
 	if u == r.upstream && hasCaughtUp {
 		r.resetCount = 0
 		r.previous.cancelSubscription(r.node.makeInterruption()) // The record can come from a cache without a route.
 	}
 	if disputed := (Range{record.Range.Start, r.end.Range.Start}); record.Kind == RecordEnd && !disputed.IsEmpty() {
 		u.handleUnavailable(Unavailable{Ranges: RangeSet{disputed}})
+	}
+}
+
+// reportBacklogProgress restarts the timeouts of the readers whose records follow arrived, because the upstream sends the oldest first.
+func (r *replica) reportBacklogProgress(arrived Range) {
+	for _, d := range r.readers {
+		if len(d.pending) > 0 && arrived.Start.IsBefore(d.pending[0].Start) && r.node.now-d.progressTime >= RetryInterval && !d.canTakeRecord() {
+			d.progressTime = r.node.now
+			d.owner.handleProgress()
+		}
 	}
 }
 

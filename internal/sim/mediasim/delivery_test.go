@@ -85,6 +85,11 @@ func TestFullOriginAwaitsTheRequestOfAViewerThatItHasAnswered(t *testing.T) {
 	assert.Empty(t, evictionSetup.runSeed(1300003897).violations)
 }
 
+// A slow peer link still carries another viewer's backlog of the ordered log, so the viewer has no record for over 15 s.
+func TestViewerBehindTheBacklogOfAnotherLosesNoObjectOfAConfirmedLog(t *testing.T) {
+	assert.Empty(t, evictionSetup.runSeed(1300159456).violations)
+}
+
 func TestRerouteBetweenTwoRefetchesKeepsThePublisher(t *testing.T) {
 	assert.Empty(t, evictionSetup.runSeed(1100004982).violations)
 }

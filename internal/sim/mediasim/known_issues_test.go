@@ -47,8 +47,3 @@ func TestLongStallOfASparseTrackAtATakeoverHidesNoObject(t *testing.T) {
 func TestRelaysForgetALogWhoseLocationIsDisputed(t *testing.T) {
 	testsupport.ExpectFailure(t, findViolations(t, makeReportSetup(t), 1250002697, violationLeak))
 }
-
-// A slow peer link still carries another viewer's backlog of the ordered log, so the viewer has no record for 15 s and gives up.
-func TestViewerBehindTheBacklogOfAnotherLosesNoObjectOfAConfirmedLog(t *testing.T) {
-	testsupport.ExpectFailure(t, findViolations(t, evictionSetup, 1300159456, violationFalseConfirmation))
-}
