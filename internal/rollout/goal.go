@@ -25,7 +25,6 @@ type upgrade struct {
 
 // adoptGoal resumes the recorded rollout if it has goal, and otherwise begins one. Relays that an unfinished
 // upgrade has touched keep their records, so that a rollback covers them whatever was tried in between.
-// So do those that a finished one has failed to replace, since no running relay may know one that it has left down.
 func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 	if s.Goal.isEqual(goal) {
 		return true
@@ -36,8 +35,10 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 	case goal.IsRollback:
 		carried = s.collectUpgrade().Records
 	case s.IsFinished:
-		next.Finished, carried = s.collectUpgrade(), maps.Clone(s.Records)
-		maps.DeleteFunc(carried, func(_ string, relay *record) bool { return relay.Phase != phaseFailed })
+		next.Finished, next.NamesByAddress, carried = s.collectUpgrade(), map[string]string{}, nil
+		for _, name := range s.listNames(phaseFailed) { // No running relay may know one that its deployment has left down.
+			next.NamesByAddress[s.Records[name].Process.Address] = name
+		}
 	default:
 		next.Finished = s.Finished
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 	"github.com/relaymesh/relaymesh/internal/source"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -243,7 +245,7 @@ func TestRollbackRestoresAFleetThatIsDown(t *testing.T) {
 	})
 }
 
-func TestNextRolloutRepairsARelayThatAFinishedOneHasLeftDown(t *testing.T) {
+func TestNextRolloutReportsARelayThatAFinishedOneHasLeftDown(t *testing.T) {
 	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
 		m.relays["e01.03"].defect = "does not start"
 		first := m.newRollout("new")
@@ -251,7 +253,13 @@ func TestNextRolloutRepairsARelayThatAFinishedOneHasLeftDown(t *testing.T) {
 		require.ErrorIs(t, first.ReplaceRelays(t.Context()), ErrIncomplete)
 		second := m.newRollout("next")
 		second.Options.Expected.Version = "next"
-		require.NoError(t, second.ReplaceRelays(t.Context()), m.output.String())
-		require.Equal(t, []string{"e01.03"}, m.batches[0])
+		second.Fleet = changedFleet{m, func(relays []fleet.Relay) []fleet.Relay { // Its restarted neighbors have forgotten it.
+			for index := range relays {
+				relays[index].Peers = slices.DeleteFunc(relays[index].Peers, func(peer admin.Peer) bool { return peer.Name == "e01.03" })
+			}
+			return slices.DeleteFunc(relays, func(relay fleet.Relay) bool { return relay.Address == "e01.03" })
+		}}
+		require.ErrorIs(t, second.ReplaceRelays(t.Context()), ErrIncomplete)
+		require.Contains(t, m.output.String(), "not replaced: e01.03: does not answer")
 	})
 }
