@@ -6,7 +6,8 @@
 - **Fix:** A takeover ends nothing while most of the counted streams keep the publication. The second stream's end is output, and the start must come from a stream that ended the name no earlier.
   [Taking it from the first](merged-streams-delay-ends.md) caused reappearances. The first stream's claims count again after 5 s, at its next end, or once the others are overdue or lost.
 - **Test:** `TestTakeoverAtARelayThatIsCutOffRestartsNothing`, `TestTakeoverNeedsTwoOfThreeRelays`, `TestSecondPublisherAtAFollowedRelayTakesOverUnlessThatIsCutOff`. The tester's case failed with three delays before, and with none after.
-- **A wrong first version** lost takeovers when the command had been paused, and read one stream's backlog first (`TestBacklogOfOneStreamKeepsItsTakeover`). The tester's soak showed that.
+- **Two wrong versions** lost takeovers when the command had been paused, and read one stream's backlog ahead of the others. The first kept waiting for overdue streams, and the second did so if one of them had reported the end.
+  A soak showed the first, and a model tester the second. `TestBacklogsKeepATakeoverInAnyOrder` tries 1,000 orders.
 - **Cost:** A takeover has the time of the second relay instead of the first, and one that only one relay sees is not reported. In a partition that leaves one relay with the newer publisher,
   the takeover is 5 s late, and the name is absent for the rest of that time if the older publisher leaves. With two counted streams, one still decides.
 

@@ -173,6 +173,11 @@ func (d *directory) countCountedStreams(now time.Time) (count int, completeUntil
 	return d.countStreams(func(s *stream) bool { return s.isCounted }, now)
 }
 
+// hasOvertakenOthers reports whether each other stream is overdue or does not count, so that the changes of s cannot wait for theirs.
+func (d *directory) hasOvertakenOthers(s *stream) bool {
+	return !slices.ContainsFunc(d.streams, func(other *stream) bool { return other != s && other.isCounted && !other.isOverdue() })
+}
+
 func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 	if e := d.entries[event.Name]; e != nil && e.hasMinorityTakeover(s) {
 		d.reconcileName(event.Name, now) // In a backlog, the other streams become overdue between two reviews.
@@ -182,7 +187,7 @@ func (d *directory) applyChange(s *stream, event events.Event, now time.Time) {
 	if event.Type != events.TypeEnd {
 		e.claims = append(e.claims, changed)
 	} else {
-		e.removeMinorityTakeover(s)
+		e.minorityTakeovers = slices.DeleteFunc(e.minorityTakeovers, func(takeover minorityTakeover) bool { return takeover.stream == s })
 	}
 	// A relay without the table still knows its own publishers.
 	isEndAtOrigin := event.Type == events.TypeEnd && s.isTimely() && event.OriginID == identity.DeriveRelayID(s.relayName)
@@ -246,11 +251,7 @@ func (d *directory) reconcileName(name string, now time.Time) {
 	if e.reportedEnd != nil && now.Sub(e.reportedEnd.receivedAt) >= silenceTimeout {
 		e.reportedEnd = nil // Another relay has kept the publication, so the end says nothing about the publisher.
 	}
-	if len(e.minorityTakeovers) > 0 {
-		if countedCount, _ := d.countCountedStreams(now); countedCount < 2 { // No other stream can have the successor's start.
-			e.minorityTakeovers = nil
-		}
-	}
+	e.minorityTakeovers = slices.DeleteFunc(e.minorityTakeovers, func(takeover minorityTakeover) bool { return d.hasOvertakenOthers(takeover.stream) })
 	if e.isLive() {
 		d.reviewPublication(name, e, now)
 	}
@@ -309,7 +310,6 @@ func (d *directory) setGate(name string, e *entry, reporter *stream, cause strin
 
 func (d *directory) outputEnd(name string, e *entry, end claim, now time.Time) {
 	d.setGate(name, e, end.stream, end.cause, now)
-	e.removeMinorityTakeover(end.stream)
 	end.publication, e.live, e.reportedEnd, e.absentSince = e.live, publication{}, nil, time.Time{}
 	d.output(end.createEvent(events.TypeEnd, name))
 }

@@ -2,6 +2,8 @@ package eventfeed
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -261,8 +263,8 @@ func TestTakeoverNeedsTwoOfThreeRelays(t *testing.T) {
 			[]string{"end x 1 takeover", "wait 200ms", "start x 2 takeover", "wait 9s"},
 		},
 		"both other relays fall silent before their starts": {
-			[]string{"start x 2 takeover", "b: end x 1 takeover", "b: pause", "c: pause", "wait 1.9s", "wait 200ms"},
-			[]string{"end x 1 takeover", "wait 1.9s", "wait 200ms", "start x 2 takeover"},
+			[]string{"start x 2 takeover", "b: end x 1 takeover", "b: pause", "c: pause", "wait 300ms", "wait 200ms"},
+			[]string{"end x 1 takeover", "wait 300ms", "wait 200ms", "start x 2 takeover"},
 		},
 		"both publishers leave between the ends of two relays": {
 			[]string{"b: end x 1 takeover", "start x 2 takeover", "wait 200ms", "end x 2 departure", "c: end x 1 departure", "wait 9s"},
@@ -283,11 +285,19 @@ func TestTakeoverNeedsTwoOfThreeRelays(t *testing.T) {
 	}
 }
 
-// The command resumes from a pause, and reads the backlog of one stream before those of the others.
-func TestBacklogOfOneStreamKeepsItsTakeover(t *testing.T) {
-	require.Equal(t, []string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover"},
-		runScript("snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "suspend 1.5s", "lag 1.4s", "end x 1 takeover", "start x 2 takeover",
-			"lag 0s", "end x 2 departure", "start x 1 failover"))
+// The command resumes from a pause, and reads the backlogs of its streams in any order. All three have the same history.
+func TestBacklogsKeepATakeoverInAnyOrder(t *testing.T) {
+	history := [][2]string{{"1.4s", "end x 1 takeover"}, {"1.15s", "start x 2 takeover"}, {"400ms", "end x 2 departure"}, {"200ms", "start x 1 failover"}}
+	for seed := range uint64(1000) {
+		steps := []string{"snapshot x 1", "b: snapshot x 1", "c: snapshot x 1", "suspend 1.5s"}
+		order, positions := slices.Repeat([]string{"a: ", "b: ", "c: "}, len(history)), map[string]int{}
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(order), reflect.Swapper(order))
+		for _, name := range order {
+			steps = append(steps, name+"lag "+history[positions[name]][0], name+history[positions[name]][1])
+			positions[name]++
+		}
+		require.Equal(t, []string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover"}, runScript(steps...), order)
+	}
 }
 
 func TestSilentRelaysDelayNoTakeover(t *testing.T) {

@@ -131,10 +131,6 @@ func (e *entry) hasMinorityTakeover(s *stream) bool {
 	})
 }
 
-func (e *entry) removeMinorityTakeover(s *stream) {
-	e.minorityTakeovers = slices.DeleteFunc(e.minorityTakeovers, func(takeover minorityTakeover) bool { return takeover.stream == s })
-}
-
 // recordDispute follows an end of e.live in one stream.
 func (e *entry) recordDispute() {
 	for _, c := range e.claims {
