@@ -1,13 +1,14 @@
 package media
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 )
 
 // When a publisher moves, its next publication continues the announcement. A Go publisher keeps its log. Any other has a new
 // unverified log at the new origin, with the same objects at the same positions, which the viewer splices to the previous one.
-// See objectSplice for MoQT, whose positions differ.
+// See objectSplice for MoQT, whose positions differ. That also splices a MoQT log to one that the same origin has stopped.
 
 // findContinuedProgress returns the latest unverified log of which the viewer has had an object
 // under another publication of the cursor's announcement, or nil.
@@ -15,6 +16,17 @@ func (c *cursor) findContinuedProgress() *progress {
 	for _, p := range slices.Backward(c.viewer.history) {
 		isContinued := p.lastAnnouncementNumber == c.announcementNumber && p.lastPublication.ID != c.publication.ID
 		if isContinued && p.header.IsUnverified && p.tail.endGroup > 0 {
+			return p
+		}
+	}
+	return nil
+}
+
+// findStoppedProgress returns the latest MoQT log of the cursor's publication that the origin has stopped, if it has joined the track anew with r.
+func (c *cursor) findStoppedProgress(r *replica) *progress {
+	for _, p := range slices.Backward(c.viewer.history) {
+		isSamePublication := p.lastAnnouncementNumber == c.announcementNumber && p.lastPublication.ID == c.publication.ID
+		if isSamePublication && p.end.Reason == EndStopped && p.header.IsFromMoQT() && r.header.IsPartial {
 			return p
 		}
 	}
@@ -75,7 +87,7 @@ func (w *Writer) isBehindMove(q *query) bool {
 
 // spliceLog decides whether r, whose progress is p, continues the log that the cursor's query has named.
 func (c *cursor) spliceLog(r *replica, p *progress) {
-	switch previous := c.findContinuedProgress(); {
+	switch previous := cmp.Or(c.findStoppedProgress(r), c.findContinuedProgress()); {
 	case previous == nil || !r.header.IsUnverified:
 	case r.hasReachedGroup(c.question.ResumeGroup):
 		if p.splicedLog = previous.header.ID; r.header.IsFromMoQT() || previous.header.IsFromMoQT() || previous.splice != nil {

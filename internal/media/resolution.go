@@ -187,9 +187,11 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
 }
 
-// needsRunningLog reports whether the publisher has continued since an adapter stopped r. Only the next log can supply the viewer's start from it.
+// needsRunningLog reports whether the publisher has continued since an adapter stopped r.
+// Only the next log can supply the viewer's start from it, or the newest group.
 func (c *cursor) needsRunningLog(r *replica) bool {
-	return r.isStopped && r.header.IsUnverified && c.isFollowed && c.viewer.hasExplicitStart()
+	startsAtNewestGroup := c.question.ResumeGroup == 0 && r.startTime < c.dueTime
+	return r.isStopped && r.header.IsUnverified && c.isFollowed && (c.viewer.hasExplicitStart() || startsAtNewestGroup)
 }
 
 // finishEarlierLogs reads the rest of the logs that the viewer left at a takeover or in an outage, if their publisher has now returned with next.

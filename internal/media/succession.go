@@ -223,6 +223,9 @@ func (c *cursor) getResumeGroup() uint64 {
 	if unknown := c.replica.subtractKnown(c.pending).Subtract(RangeSet{c.getOptionalRange()}); len(unknown) > 0 {
 		resume = getEarlier(resume, unknown[0].Start)
 	}
+	if head := c.replica.head; c.replica.isStopped && c.header.IsUnverified { // With a Log, it states that the publisher has reached that group.
+		return min(resume.Group+1, head.Group+min(head.Index, 1))
+	}
 	return resume.Group + 1
 }
 
