@@ -142,7 +142,7 @@ func (f *feed) reviewGaps() {
 	if u.isPlain() && u.isActive && !f.canFetch() && !u.servesRanges(f.request.pending) {
 		f.reportUnserved()
 	}
-	if mark := u.gapMark; mark.time != 0 && now-mark.time >= timeout && u.err == nil {
+	if mark := u.gapMark; mark.time != 0 && now-mark.time >= timeout && u.err == nil && !f.awaitsThirdGroup() {
 		f.settleGaps(media.Position{Group: mark.endSequence})
 		u.gapMark = gapMark{}
 	}
@@ -158,18 +158,31 @@ func (f *feed) reviewGaps() {
 	}
 }
 
+func (u *upstream) isBehindPlainRelay() bool { return u.isPlain() && !u.feed.isFromPublisher() }
+
+// awaitsThirdGroup reports whether the second group is still arriving. Only the number of the next shows whether the series is consecutive.
+func (f *feed) awaitsThirdGroup() bool {
+	return f.active.isBehindPlainRelay() && f.active.groupCount == 2 && f.getTime()-f.log.dataTime < gapTimeout
+}
+
+// hasConsecutiveGroupsAround reports whether two groups precede gap, or two with consecutive numbers follow it.
+// A single group before it can be from a relay's cache of an earlier subscription.
+func (u *upstream) hasConsecutiveGroupsAround(gap media.Range) bool {
+	return gap.Start.Group > u.firstSequence+1 || u.sequences.Covers(makeGroupRange(gap.End.Group, gap.End.Group+1))
+}
+
 // settleGaps decides on the gaps before end. A gap is a loss if a relay may have dropped groups
 // from a consecutive series. Otherwise the publisher is assumed to have skipped the numbers, or abandoned the group.
 func (f *feed) settleGaps(end media.Position) {
 	l, u := &f.log, f.active
-	isBehindPlainRelay := u.isPlain() && !f.isFromPublisher()
+	isBehindPlainRelay := u.isBehindPlainRelay()
 	for _, gap := range f.findGaps(end) {
 		if gap.Start.Index > 0 && l.info.IsUnverified && (!isBehindPlainRelay || u.err == nil || u.hasFIN()) {
 			f.emitEmpty(media.Range{Start: gap.Start, End: gap.Start.GetNextGroup()}, media.EndFailed, true)
 			gap.Start = gap.Start.GetNextGroup()
 		}
 		isLeading := gap.Start == u.served[0].Start
-		interruptsSeries := !isLeading && !l.hasUnusedNumbers && (gap.Start.Group > u.firstSequence+1 || gap.Start.Index > 0)
+		interruptsSeries := !isLeading && !l.hasUnusedNumbers && (u.hasConsecutiveGroupsAround(gap) || gap.Start.Index > 0)
 		switch {
 		case gap.IsEmpty():
 		case !l.info.IsUnverified:

@@ -2,6 +2,7 @@ package litedriver
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -192,6 +194,52 @@ func TestSkippedFirstGroupAfterAForeignRestartIsReported(t *testing.T) {
 		subscription.sendFIN()
 		advanceTime(time.Second)
 		viewer.requireHistory("5.0", outcome{result: media.ResultUnknown, reason: media.EndCompleted})
+	})
+}
+
+// followCachedGroup sends group 3 at once, as the cache of an external relay does, and then liveGroups, each of frameCount frames.
+func followCachedGroup(t *testing.T, frameCount int, liveGroups ...uint64) (frames []string, outcomes []outcome) {
+	viewer, subscription := startScriptedTrack(t, externalConfig)
+	subscription.sendGroups(3)
+	for _, sequence := range liveGroups {
+		group := subscription.openGroup(sequence, wholeFrame)
+		for range frameCount - 1 {
+			advanceTime(time.Second)
+			writeBytes(t, group, []byte(wholeFrame))
+		}
+		require.NoError(t, group.Close())
+	}
+	advanceTime(3 * time.Second)
+	subscription.sendFIN()
+	advanceTime(media.SettleTimeout)
+	return viewer.getHistory()
+}
+
+func TestGapAfterTheFirstGroupOfAnExternalRelayIsALossIfConsecutiveGroupsFollow(t *testing.T) {
+	type testCase struct {
+		frameCount int
+		liveGroups []uint64
+		expected   media.Result
+	}
+	runCases(t, map[string]testCase{
+		"short groups":        {1, []uint64{7, 8}, media.ResultUnknown},
+		"long groups":         {5, []uint64{7, 8}, media.ResultUnknown},
+		"no gap":              {1, []uint64{4, 5}, media.ResultUnverified},
+		"short sparse groups": {1, []uint64{7, 11, 15}, media.ResultUnverified},
+		"long sparse groups":  {5, []uint64{7, 11, 15}, media.ResultUnverified},
+	}, func(t *testing.T, c testCase) {
+		_, outcomes := followCachedGroup(t, c.frameCount, c.liveGroups...)
+		require.Equal(t, []outcome{{result: c.expected, reason: media.EndCompleted}}, outcomes)
+	})
+}
+
+func TestCachedGroupOfAnExternalRelayPrecedesNoSilentGapInASlowTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if frames, outcomes := followCachedGroup(t, 1, 7); len(frames) > 1 && outcomes[0].result <= media.ResultUnverified {
+			violation = fmt.Errorf("the viewer has the frames %v and the result %v", frames, outcomes[0].result)
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }
 
