@@ -9,4 +9,6 @@
 - **Fix:** The Cancel's sequence has an offset of 2^32, and no referral starts at group 0. For a responder of 0.4, the receiver replaces a referred tunnel that may have been only a replay, after 2 s of silence.
 - **Rejected:** Referring nobody to a tunnel after a receiver's Cancel. Other receivers may still share it, and a referral can precede the Cancel or an end without one.
 - **Tests:** `TestCancelOfAReopenedTunnelFollowsAllCachedGroups`, `TestReceiverReplacesAReferredTunnelThatOnlyReplaysACache`.
+- **Runs:** Viewers rejoined after 505 to 585 ms, with the publisher at `moq-relay`, a delay of 50 ms and cores at about 90%. Before the fix, 16 of 1,492 calls had no frame for 4 s.
+  With only the receiver's fix, 0 of 1,527; with only the responder's, 0 of 3,096; with both, 0 of 1,542. In a shorter case, one of 168 viewers still paused for 3 s, because its new tunnel was not answered within 2 s. That was not traced.
 - **Cost:** A receiver stops sharing if its track begins a group in the first 3 s and then pauses for 2 s before it begins a later one. Receivers that join before a tunnel's first record get that twice.

@@ -1,6 +1,7 @@
 package litedriver
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -28,14 +30,32 @@ func (p lossyProtocol) HandleGroup(stream *driver.Stream, header v1.Group) {
 	}
 }
 
-// startTunnel connects a publisher and a relay, each of which takes the other for an external relay.
+// reorderingProtocol delays the first group of records by a second, as an external relay does that sends the newest group first.
+type reorderingProtocol struct {
+	Protocol
+	loop *driver.Loop
+}
+
+func (p reorderingProtocol) HandleGroup(stream *driver.Stream, header v1.Group) {
+	if header == (v1.Group{Sequence: 1}) {
+		time.AfterFunc(time.Second, func() { p.loop.Call(func() { p.Protocol.HandleGroup(stream, header) }) })
+	} else {
+		p.Protocol.HandleGroup(stream, header)
+	}
+}
+
 func startTunnel(t *testing.T, discardedSequence uint64) (*testWriter, *testViewer) {
-	publisher, relay, link := newTestNode(t), newTestNode(t), newLink(t)
+	return startTunnelTo(newTestNode(t), func(p Protocol) driver.Protocol { return lossyProtocol{p, v1.Group{Sequence: discardedSequence}} })
+}
+
+// startTunnelTo connects a publisher and relay, each of which takes the other for an external relay.
+func startTunnelTo(relay *testNode, wrapProtocol func(Protocol) driver.Protocol) (*testWriter, *testViewer) {
+	publisher, link := newTestNode(relay.t), newLink(relay.t)
 	writer := publisher.startLog(publisher.attachSession(link.Dialer, configureRemote(lite.RemoteRelay), false).GetNeighbor())
 	relay.loop.Attach(link.Listener, driver.SessionConfig{}, func(s *driver.Session) driver.Protocol {
 		protocol := New(relay.adapter, s, Config{Config: lite.Config{Remote: lite.RemoteExternal, Directory: relay}})
 		relay.nextHop = protocol.GetNeighbor()
-		return lossyProtocol{protocol, v1.Group{Sequence: discardedSequence}}
+		return wrapProtocol(protocol)
 	}).AcceptGroups()
 	viewer := relay.startViewer()
 	advanceTime(time.Second)
@@ -53,6 +73,32 @@ func TestTunnelDeliversALogExactly(t *testing.T) {
 		require.Equal(t, []outcome{exactCompletion}, outcomes)
 		require.Len(t, frames, 2*groupFrameCount)
 		require.Equal(t, media.ResultComplete, writer.getResult())
+	})
+}
+
+// The border evicts frames that have overtaken others. After the end of the name, it cannot request them again.
+func TestBorderGetsTheEvictedFramesOfAConfirmedLog(t *testing.T) {
+	runCases(t, map[string]bool{"announced": false, "ended": true}, func(t *testing.T, hasEnded bool) {
+		const frameCount = 6000 // The tunnel has two groups of records.
+		relay := newTestNode(t)
+		relay.loop.Call(func() { relay.node.SetMaxBytes(100_000) })
+		writer, viewer := startTunnelTo(relay, func(p Protocol) driver.Protocol { return reorderingProtocol{p, relay.loop} })
+		writer.writeGroups(1, frameCount)
+		advanceTime(500 * time.Millisecond) // A cache spares newer records.
+		if writer.endLog(media.EndCompleted); hasEnded {
+			writer.endPublication()
+			relay.endPublication()
+		}
+		advanceTime(time.Minute)
+		frames, _ := viewer.getHistory()
+		var violation error
+		if len(frames) < frameCount && writer.getResult() == media.ResultComplete {
+			violation = fmt.Errorf("the log is confirmed, but the viewer has %d of %d frames", len(frames), frameCount)
+		}
+		if hasEnded {
+			testsupport.ExpectFailure(t, violation)
+		}
+		require.Len(t, frames, frameCount)
 	})
 }
 
