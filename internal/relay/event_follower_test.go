@@ -309,6 +309,26 @@ func TestFollowerGetsEveryEventOfAnOutageOfAllAdminServers(t *testing.T) {
 	})
 }
 
+// The search for a replacement of the first stream begins before the others close, and ends after that.
+func TestFollowerGetsEveryEventOfAnOutageThatOutlastsItsStreamsDuringASearch(t *testing.T) {
+	virtualnet.RunTest(t, func(t *testing.T) {
+		m := startFollowedMesh(t, 3, false)
+		m.endpoints[0].isPaused.Store(true)
+		time.Sleep(500 * time.Millisecond)
+		m.endpoints[1].isPaused.Store(true)
+		m.endpoints[2].isPaused.Store(true)
+		publisher := m.endpoints[0].publishNames("", "short")
+		time.Sleep(time.Second)
+		publisher.Unpublish("short")
+		time.Sleep(1200 * time.Millisecond)
+		for _, e := range m.endpoints {
+			e.isPaused.Store(false)
+		}
+		time.Sleep(5 * time.Second)
+		require.Equal(t, []string{"start publish", "end departure"}, m.getChanges("short"))
+	})
+}
+
 // Each fault hits one relay at a time, and never the origin, so the output must equal what the publisher did.
 func TestRandomFaultsOfOneRelayLeaveTheEventsExact(t *testing.T) {
 	seeds := map[string]uint64{}

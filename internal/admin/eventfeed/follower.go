@@ -109,6 +109,8 @@ func (f *Follower) addStream(ctx context.Context) (delay time.Duration, err erro
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
+	case err == nil && f.findPreviousLocked() != request.previous: // The last stream has closed during the search, and a snapshot would overtake its history.
+		return 0, nil
 	case err == nil:
 		f.openStreamLocked(ctx, found)
 		return retryDelay, nil
@@ -122,15 +124,24 @@ func (f *Follower) addStream(ctx context.Context) (delay time.Duration, err erro
 	return retryDelay, nil
 }
 
+// findPreviousLocked returns the address of the closed stream that has the position, or an empty one.
+func (f *Follower) findPreviousLocked() string {
+	for _, s := range f.directory.streams {
+		if !s.isOpen {
+			return s.address
+		}
+	}
+	return ""
+}
+
 // planSearchLocked also closes the streams that others have replaced.
 func (f *Follower) planSearchLocked() (request search, isNeeded bool) {
-	request = search{failed: slices.Clone(f.failedAddresses), originID: f.lostOriginID}
+	request = search{previous: f.findPreviousLocked(), failed: slices.Clone(f.failedAddresses), originID: f.lostOriginID}
 	f.directory.expectedCount = min(streamCount, f.Relays.countCandidates())
 	var replaceable []*stream
 	healthyCount, countedCount, hasState := 0, 0, false
 	for _, s := range f.directory.streams {
 		if !s.isOpen {
-			request.previous = s.address
 			continue
 		}
 		request.followed, hasState = append(request.followed, s.address), hasState || s.isSynchronized() && !s.isResuming
