@@ -207,7 +207,8 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 		if p.header.ID == next.header.Previous && next.header.PreviousHead.Group <= MaxNumber {
 			limit = getEarlier(limit, next.header.PreviousHead)
 		}
-		hasTimedOut := p.header.Properties.IsOrdered && p.lost.IsUnbounded() // Only a request tells the publisher of that loss.
+		skipsNothing := p.header.Properties.IsOrdered && v.config.KeepsOrderedLogs
+		hasTimedOut := skipsNothing && p.lost.IsUnbounded() // Only a request tells the publisher of that loss.
 		if !p.limit.IsBefore(limit) && !p.end.IsAssumed && len(p.remainder) == 0 && !hasTimedOut {
 			v.revokeNotices(p, next.getLocation())
 			continue

@@ -15,14 +15,14 @@ import (
 // The only viewer of an ordered track is cut off. Its Producer is stopped during the longer outages, and the log has expired after the longest.
 func TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack(t *testing.T) {
 	for _, testCase := range []struct {
-		outage        time.Duration
-		isIdle        bool // The Producer writes only its first frame.
-		expectedError error
+		outage, maxLatency time.Duration
+		isIdle             bool // The Producer writes only its first frame.
+		expectedError      error
 	}{
-		{10 * time.Second, false, nil}, {25 * time.Second, false, client.ErrFramesMissing},
-		{time.Minute, false, client.ErrFramesMissing}, {time.Minute, true, nil},
+		{10 * time.Second, 0, false, nil}, {25 * time.Second, 0, false, client.ErrFramesMissing},
+		{time.Minute, 0, false, client.ErrFramesMissing}, {time.Minute, 0, true, nil}, {time.Minute, 2 * time.Second, false, nil},
 	} {
-		runVirtualSubtest(t, fmt.Sprintf("outage=%v,idle=%t", testCase.outage, testCase.isIdle), func(t *testing.T) {
+		runVirtualSubtest(t, fmt.Sprintf("outage=%v,latency=%v,idle=%t", testCase.outage, testCase.maxLatency, testCase.isIdle), func(t *testing.T) {
 			relay := startRelay(t, "a")
 			path, publisher := startPath(t, relay.clientAddress, netem.Properties{}), dialClient(t, relay.clientAddress)
 			produce := func(ctx context.Context, track client.TrackWriter) error {
@@ -37,7 +37,7 @@ func TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack(t *testing.T) {
 			require.NoError(t, publisher.PublishWithOptions(produce, client.PublishOptions{IsOrdered: true}, "live/a"))
 			viewer, results := dialClient(t, path.address), make(chan client.Result, 1)
 			go func() {
-				result, _ := viewer.SubscribeWithOptions(t.Context(), "live/a", "data", client.SubscribeOptions{}, func(client.Frame) {})
+				result, _ := viewer.SubscribeWithOptions(t.Context(), "live/a", "data", client.SubscribeOptions{MaxLatency: testCase.maxLatency}, func(client.Frame) {})
 				results <- result
 			}()
 			time.Sleep(2 * time.Second)
@@ -46,7 +46,7 @@ func TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack(t *testing.T) {
 			path.setProperties(netem.Properties{})
 			time.Sleep(10 * time.Second)
 			require.ErrorIs(t, publisher.Shutdown(t.Context()), testCase.expectedError)
-			if viewer.Close(); !testCase.isIdle {
+			if viewer.Close(); !testCase.isIdle && testCase.maxLatency == 0 {
 				require.Equal(t, testCase.expectedError != nil, <-results >= client.ResultUnknown)
 			}
 		})
