@@ -8,4 +8,4 @@
 - **Cost:** Behind a plain relay, a publisher that skips numbers once after its first group gives `unknown`, as one that skips them later does. A sparse track's first gap is settled up to one group later.
 - **Still open:** The viewer gets the stale group, as `moq-relay`'s own viewers do. Nothing on the wire marks it, so dropping it would delay every first frame by a wait for a later group; that was not tried.
   The gap stays silent if the track pauses for 2 s or ends before its third group (`TestCachedGroupOfAnExternalRelayPrecedesNoSilentGapInASlowTrack`, expected to fail).
-  A stale group that is cut short and directly precedes the live one counts as abandoned by its publisher.
+  A stale group that is cut short and directly precedes the live one counts as abandoned by its publisher (`TestTruncatedCachedGroupOfAnExternalRelayIsNoSilentLoss`, likewise).

@@ -210,9 +210,21 @@ func followCachedGroup(t *testing.T, frameCount int, liveGroups ...uint64) (fram
 		require.NoError(t, group.Close())
 	}
 	advanceTime(3 * time.Second)
+	return viewer.finishTrack(subscription)
+}
+
+func (v *testViewer) finishTrack(subscription scriptedSubscription) (frames []string, outcomes []outcome) {
 	subscription.sendFIN()
 	advanceTime(media.SettleTimeout)
-	return viewer.getHistory()
+	return v.getHistory()
+}
+
+// findSilentGap returns an error if a viewer has had the cached group 3, and no loss.
+func findSilentGap(frames []string, outcomes []outcome) error {
+	if frames[0] == "3.0" && outcomes[0].result <= media.ResultUnverified {
+		return fmt.Errorf("the viewer has the frames %v and the result %v", frames, outcomes[0].result)
+	}
+	return nil
 }
 
 func TestGapAfterTheFirstGroupOfAnExternalRelayIsALossIfConsecutiveGroupsFollow(t *testing.T) {
@@ -234,12 +246,17 @@ func TestGapAfterTheFirstGroupOfAnExternalRelayIsALossIfConsecutiveGroupsFollow(
 }
 
 func TestCachedGroupOfAnExternalRelayPrecedesNoSilentGapInASlowTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { testsupport.ExpectFailure(t, findSilentGap(followCachedGroup(t, 1, 7))) })
+}
+
+// The external relay has had only the first frame of group 3 when it cancelled its earlier subscription.
+func TestTruncatedCachedGroupOfAnExternalRelayIsNoSilentLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if frames, outcomes := followCachedGroup(t, 1, 7); len(frames) > 1 && outcomes[0].result <= media.ResultUnverified {
-			violation = fmt.Errorf("the viewer has the frames %v and the result %v", frames, outcomes[0].result)
-		}
-		testsupport.ExpectFailure(t, violation)
+		viewer, subscription := startScriptedTrack(t, externalConfig)
+		subscription.openGroup(3, wholeFrame).CancelWrite(0)
+		subscription.sendGroups(4, 5)
+		advanceTime(3 * time.Second)
+		testsupport.ExpectFailure(t, findSilentGap(viewer.finishTrack(subscription)))
 	})
 }
 
