@@ -84,7 +84,8 @@ func (s *State) collectVersionChanges() map[string][]*record {
 		if index := findChangeFrom(changes, relay.Process.Version); relay.Phase == phaseReplaced && index >= 0 {
 			changes = changes[:index]
 		}
-		if !s.Goal.IsRollback && relay.hasChangedVersion() && findChangeFrom(changes, relay.Original.Version) < 0 {
+		mayHaveChanged := relay.hasChangedVersion() || relay.Phase == phaseFailed // A deployment can fail after its restart.
+		if !s.Goal.IsRollback && mayHaveChanged && findChangeFrom(changes, relay.Original.Version) < 0 {
 			changes = append(slices.Clip(changes), relay)
 		}
 		if collected[name] = changes; len(changes) == 0 {

@@ -148,6 +148,23 @@ func TestRollbackToAVersionRevertsTheLaterUpgradesToo(t *testing.T) {
 	}
 }
 
+func TestRollbackToAVersionRevertsAnUpgradeThatFailedAfterItsRestart(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.relays["e01.03"].defect = "lacks the table"
+		upgrade := m.newRollout("new")
+		upgrade.Options.MaxFailureCount = 1
+		require.ErrorIs(t, upgrade.ReplaceRelays(t.Context()), ErrIncomplete)
+		m.setDefects("")
+		change := m.newRollout("new")
+		change.Options.Command, change.Options.OnlyPatterns = []string{"change"}, []string{"g00"}
+		require.NoError(t, change.ReplaceRelays(t.Context()))
+		rollback := m.newRollout("old")
+		rollback.Options.Expected.Version = "old"
+		require.NoError(t, rollback.ReplaceRelays(t.Context()))
+		require.Empty(t, m.listNames("new"))
+	})
+}
+
 func TestRollbackWithoutARecordedRelayFails(t *testing.T) {
 	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
 		m.savedState = []byte(`{"format_version":1,"goal":{"command":["deploy","new"],"expected":{"version":"new"}},"finished":true,"relays":{}}`)
