@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -78,7 +79,7 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 	if err != nil {
 		return 0, nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	ctx, cancel := context.WithTimeoutCause(context.Background(), c.Timeout, fmt.Errorf("timeout after %v", c.Timeout))
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), variables...)
 	isolateProcessGroup(command)
@@ -86,6 +87,7 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 		err = command.Start()
 	}
 	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
 		cancel()
 		_ = log.Close()
 		return 0, nil, err
@@ -97,10 +99,7 @@ func (c Commands) startProgram(logName string, arguments []string, variables ...
 		if err == nil {
 			return nil
 		}
-		if ctx.Err() != nil {
-			err = fmt.Errorf("timeout after %v", c.Timeout)
-		}
-		return fmt.Errorf("%s: %w; %s ends with %q", arguments[0], err, log.Name(), readLastLine(log))
+		return fmt.Errorf("%s: %w; %s ends with %q", arguments[0], cmp.Or(context.Cause(ctx), err), log.Name(), readLastLine(log))
 	}, nil
 }
 

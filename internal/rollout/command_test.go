@@ -36,6 +36,10 @@ func TestDeployCommandIsKilledAtItsTimeout(t *testing.T) {
 	require.ErrorContains(t, runDeployment(t, 10*time.Millisecond, "600", "sleep"), "timeout after 10ms")
 }
 
+func TestTimeoutThatPrecedesTheStartOfACommandIsNamed(t *testing.T) {
+	require.ErrorContains(t, runDeployment(t, time.Nanosecond, "600", "sleep"), "timeout after 1ns")
+}
+
 func TestSecondRolloutCannotUseTheSameDirectory(t *testing.T) {
 	directory := Directory(t.TempDir())
 	releaseLock, err := directory.AcquireLock()
