@@ -386,3 +386,25 @@ func TestCrashedViewerOfATrimmedLogDelaysNoPublisher(t *testing.T) {
 	require.Equal(t, ResultComplete, h.publisher.GetResult())
 	testsupport.ExpectFailure(t, violation)
 }
+
+// After an orderly departure, the request is that of a new client for the track's history.
+func TestRequestForAnExpiredGroupIsALateLossOnlyAfterAnInterruption(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		h, hasLateLoss := newHandover(t, 1, true, Preferences{}), false
+		h.publisher.source.config.OnLateLoss = func(string) { hasLateLoss = true }
+		h.publisher.writeGroups(int(2*Retention/testStep), 1)
+		if isInterrupted {
+			h.viewer.CloseInterrupted()
+		} else {
+			h.viewer.Close()
+		}
+		h.runUntilIdle()
+		h.publisher.End(EndStopped, 0)
+		h.advanceTime(2 * RetryInterval)
+		require.Equal(t, ResultComplete, h.publisher.GetResult())
+		late := h.addEdgeViewer(ViewerConfig{HasStart: true})
+		h.advanceTime(RetryInterval)
+		require.NotEmpty(t, late.listEvents(EventLoss))
+		require.Equal(t, isInterrupted, hasLateLoss)
+	}
+}

@@ -11,8 +11,8 @@ type SourceConfig struct {
 	Broadcast string
 	// OnReady is called when TakeDemand may have a result after it had none.
 	OnReady func()
-	// OnLateLoss, if set, is called when a subscriber that skips nothing requests an object of an ended ordered
-	// log that the node no longer has. Its Writer may have had its result long before, and may have been released.
+	// OnLateLoss, if set, is called when a subscriber that skips nothing requests an object that the node no longer has, of an ordered
+	// log that has ended after the interruption of a subscriber. Its Writer may have had its result long before, and may have been released.
 	OnLateLoss func(trackName string)
 }
 
@@ -36,7 +36,7 @@ type Source struct {
 	// demandedTracks have a Demand without an answer.
 	demandedTracks map[string]bool
 	endedLogs      map[string]endedLog // By track name. They outlast their retention.
-	orderedLogs    []orderedLog        // The latest that have ended with objects, if OnLateLoss is set. They outlast their retention.
+	orderedLogs    []orderedLog        // The latest to which OnLateLoss applies. They outlast their retention.
 	isClosed       bool
 	expiryTime     timing.Time
 }
@@ -191,7 +191,8 @@ func (s *Source) recordEndedLog(r *replica, reason EndReason) {
 	if len(s.endedLogs) < maxEndedLogCount {
 		s.endedLogs[r.track.key.Name] = ended
 	}
-	if objects := (Range{Position{Group: r.header.FirstGroup}, r.head}); s.config.OnLateLoss != nil && r.header.Properties.IsOrdered && !objects.IsEmpty() {
+	objects := Range{Position{Group: r.header.FirstGroup}, r.head}
+	if s.config.OnLateLoss != nil && r.header.Properties.IsOrdered && r.departure.isInterrupted && !objects.IsEmpty() {
 		s.orderedLogs = append(s.orderedLogs[max(len(s.orderedLogs)-maxEndedLogCount+1, 0):], orderedLog{r.header.ID, objects})
 	}
 }
