@@ -10,6 +10,8 @@
   A soak showed the first, and a model tester the second. `TestBacklogsKeepATakeoverInAnyOrder` tries 1,000 orders.
 - **Cost:** A takeover has the time of the second relay instead of the first, and one that only one relay sees is not reported. In a partition that leaves one relay with the newer publisher,
   the takeover is 5 s late, and the name is absent for the rest of that time if the older publisher leaves. With two counted streams, one still decides.
+- **Open:** After a pause of the command of 4 s, a stream can close after its backlog, and a slower one then repeats its takeover as a restart: 20 to 49 of 200 names in 3 of 36 runs.
+  `TestBacklogRepeatsNoTakeoverOfALostStream` also fails without this fix, although 42 real runs without it did not show that. No fix was tried; an end from before the last start's own time could be ignored.
 
 ## One rule for the gate
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // script drives a directory with one stream, which each snapshot replaces, or with several that its steps name.
@@ -298,6 +299,18 @@ func TestBacklogsKeepATakeoverInAnyOrder(t *testing.T) {
 		}
 		require.Equal(t, []string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover"}, runScript(steps...), order)
 	}
+}
+
+// The first stream is lost after its backlog. The other's end then looks new, since no stream has the failover.
+func TestBacklogRepeatsNoTakeoverOfALostStream(t *testing.T) {
+	printed := runScript("snapshot x 1", "b: snapshot x 1", "suspend 1.5s",
+		"lag 1.4s", "end x 1 takeover", "start x 2 takeover", "lag 400ms", "end x 2 departure", "start x 1 failover", "partial",
+		"b: lag 1.4s", "b: end x 1 takeover", "b: start x 2 takeover", "b: lag 400ms", "b: end x 2 departure", "b: start x 1 failover")
+	var violation error
+	if !slices.Equal(printed, []string{"end x 1 takeover", "start x 2 takeover", "end x 2 departure", "start x 1 failover"}) {
+		violation = fmt.Errorf("both relays have had one takeover and one failover, but the output is %q", printed)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestSilentRelaysDelayNoTakeover(t *testing.T) {
