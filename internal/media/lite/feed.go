@@ -199,7 +199,7 @@ func (f *feed) reviewActive() {
 
 func (f *feed) scheduleReview() {
 	now, u := f.getTime(), f.active
-	isReceiving := u != nil && u.err == nil && u.gapMark.time == 0 && f.isLive() && (u.tunnel == nil || u.tunnel.joined == nil && !u.mayBeReplay())
+	isReceiving := u != nil && u.err == nil && u.gapMark.time == 0 && f.isLive() && (u.tunnel == nil || u.tunnel.joined == nil)
 	switch {
 	case f.retry.dueTime > now:
 		f.timer.SetDeadline(min(f.retry.dueTime, now+reviewInterval))

@@ -114,20 +114,11 @@ func (u *upstream) followReferral() {
 	t.joined.sequences.Add(media.Range{End: media.Position{Group: max(request.Options.StartGroup, 1) - 1}})
 }
 
-// mayBeReplay reports whether u is a referred tunnel whose groups may all be from the external relay's cache of an ended one.
-// A responder of version 0.4 then sends its Cancel with the sequence after the start group, which is discarded if the cache has that.
-func (u *upstream) mayBeReplay() bool {
-	return u.tunnel.isJoined && u.endSequence > u.options.StartGroup && u.newestGroupTime-u.requestTime < referralTimeout
-}
-
 // reviewReferral replaces the active tunnel by the referred one once that works and has all that is pending.
 func (f *feed) reviewReferral() {
 	u := f.active
 	u.followReferral()
 	switch joined := u.tunnel.joined; {
-	case u.mayBeReplay() && f.getTime()-f.log.dataTime >= gapTimeout:
-		f.retry.hasReferralFailed = true
-		u.handleTunnelLoss()
 	case joined == nil:
 	case joined.err != nil || joined.served == nil:
 		joined.closeUpstream(false)
