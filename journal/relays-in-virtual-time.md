@@ -51,3 +51,32 @@ The ten runs in a row on an idle machine that were asked for have not been made.
 | `TestInteractions` | Scripts that had not been regenerated | Regenerated |
 | `moves` 356, in a first version of the mix with 0.4 | A false end that 0.4 has by itself | That mix runs the 200 seeds that the test of this build ran. |
 | `TestWatchSeesNoRestartWhenAStandbyReturnsToItsRelay`, in a fifth run of the packages, whose tests in real time passed | A regression of `Watch`: about 3,970 of 4,100 repetitions failed at 226f9630. | None of about 4,100 failed at eba38515. |
+
+## Repetitions after ae594eb2
+
+CI had refused another submission for one test. So each test outside `internal/transport/peerquic` ran in processes of its own, about 730,000 times in all, on successive commits from ae594eb2 to ed80c757.
+Cheap tests, new tests and expected failures ran more often. Tests in real time ran up to 79 at once on 10 cores.
+
+| Tests | Runs | Median per test |
+| --- | --- | --- |
+| `internal/relay`, virtual and real time | 100,000 and 10,000 | 276 and 236 |
+| `test/faults`, virtual and real time | 19,000 each | 140 and 143 |
+| `client`, virtual time | 45,000 | 362 |
+| `test/operator`, `test/sessions`, `test/fleet` | 13,600, 230, 24 | 222, 55, 24 |
+| With the race detector | 29,000 | 13 |
+| `test/mesh`, `interop/js`, the mixes with older releases | 2 each | |
+
+| Failure | Cause | Outcome |
+| --- | --- | --- |
+| `TestSecondSetupClosesAWebSocketSession`, 2 of 154 | The test required that its FIN precede the relay's refusal of the group. | It ignores the result of that write, and asserts the cause of the close as before. 382 of 382 passed. |
+| `TestShutdownDuringAnOutageOfTheOriginDeliversTheLastFrames/killed`, 1 of 25 | SIGSTOP is asynchronous. In a copy of the test, `Shutdown` succeeded in 209 of 1,200 runs before the outage was over, because the origin had still acknowledged the frames. In 15 it had not forwarded them, so the kill destroyed their only copy. | The test waits until the process has stopped. None of 1,200 runs failed, or had an early `Shutdown`. |
+| `TestDeployCommandIsKilledAtItsTimeout`, 1 of 81 | A defect of the product | [Fixed](bugs/timeout-before-a-deploy-command-starts.md) |
+
+The first guess for the second failure was a race with the edge's lease. 1,627 runs in virtual time with random restart times had no failure, and the times of `Shutdown` in real time then showed the cause.
+Other failures were the method's: two test processes chose one loopback address, and one run of the mixes, two at a time, exceeded the repetition's own timeout. CI runs one such process at a time.
+
+A passing run says little about a rare failure, so a patched assertion library also logged each ordered comparison and each wait with its limit, for most runs outside `internal/core` and the simulations.
+The values that vary near a limit are bounded by construction, or are ties within one instant, with two exceptions in real time: an end after a crash takes up to 4.46 s of 5 s, and the longest drain up to 4.78 s of 4.85 s, in the best of five attempts.
+
+No `ExpectFailure` passed unexpectedly. The simulations were not repeated, because they are deterministic: about 170 schedules of `internal/sim` had equal logs in two runs, and 300 of each `TestSchedules` test of `mediasim` equal counts.
+These counts cannot exclude a rate of 1% for a slow test, and the ten runs in a row have still not been made.
