@@ -39,7 +39,7 @@ A reference names a report by model testers or a model reviewer, and the number 
 | K93 | One cause is fixed; the others are open | 1100009820: `TestSnapshotCrossesALineWithoutARoundTripPerLink`. 1300028188 and 1200051777 are on paths at the hop limit, as in K90. In 1200083764 relays of 0.3 delay a snapshot by 1 s, twice. 220302415 and 1400000009 pass with 200 run seeds each, and 1200035205 with its own. |
 | K94 | Open, not attempted | `TestAnnouncementIsTimelyAfterExtremeRateDecrease` |
 | `core` 8 | Fixed (the undone fix is restored) | `TestTableIsNotCompleteBehindAReleaseThatHasJustStarted`. Its case on real processes was not run again. |
-| The new families and 200,000 schedules | Open: 6 of 165,000 fail | On 0.4, `standby-restarts`, `standby-partitions` and `slow-subscribers` fail in 5, 3 and 4 of 16 schedules. The sweep was at 6201c433, before the move marks: 28,120 of current relays had 3 failures, all of `ranks` and fixed since; 4,932 with 0.4 had 3, each with origin and receiver on 0.4; 3,510 with 0.3 had none. [The last sweep](final-check.md#simulated-schedules) is of the final code. |
+| The new families and 200,000 schedules | Open: 6 of 165,000 fail | On 0.4, `standby-restarts`, `standby-partitions` and `slow-subscribers` fail in 5, 3 and 4 of 16 schedules. The sweep was at 6201c433, before the move marks: 28,120 of current relays had 3 failures, all of `ranks` and fixed since; 4,932 with 0.4 had 3, each with origin and receiver on 0.4; 3,510 with 0.3 had none. [The last sweep](final-check.md#simulated-schedules) is of 8757017f. |
 | `announcements` 3 | Fixed | `TestStartsAndEndsAlternateAndConvergeWithAnyBacklog` (moq-lite-04 to 07, leased, MoQT, events); `takeover-during-initial-table` and `takeover-behind-queued-starts` pass |
 | `history` 3 | Fixed | `TestWatchStartsNoHeldPublicationOnEvidenceFromBeforeALaterEnd`, `TestWatchReplacesAPublicationOnlyOnEvidenceFromAfterItsEnd`; `watch-reappearance` passes |
 | K9, K99 | Fixed | `TestTakeoverStartsNoNameWhosePublishersLeftBeforeItsEnd`, `TestTakeoverStartsNoNameAfterBothDepartures`; `k9-takeover-after-departures` passes. Relays of 0.3 and 0.4 keep the defect for their own subscribers (allowance `release-takeover`). |
@@ -124,7 +124,7 @@ A slower cold table, and 80 excess restarts in one of [those runs](standbys-at-6
 | K49 | Open, not attempted | The ID that shows a tail behind 0.3 still has 20 bits. Only the reuse of IDs is fixed. No expected-failure test. |
 | L8 | Not reproduced | Two relays, a Go publisher and a Go viewer, 300,000 groups in 300 s of virtual time: the heap grew by 3.3 MB from 20 to 40 s, and by 0.6 bytes per group after that. |
 | `clients` 1, `core` 3 | Fixed | `TestClientLeavesARelayThatBecomesIsolated`; `relay-becomes-isolated`, `restart-leaves-client-isolated`, `client-stays-at-isolated-relay`. Not for one host name with several addresses. |
-| `clients` 3 | Open | `TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback`. Moving first could start a name again after its end; not built: bugs/shutdown-after-a-crash-of-the-origin.md. |
+| `clients` 3 | Open after an attempt | `TestShutdownJustAfterACrashOfTheOriginDeliversThroughAFallback`. Moving first delivered the frames, but started the name again after the call beside 0.3, in 5 of 6 runs: bugs/shutdown-after-a-crash-of-the-origin.md. |
 | `clients` 6 | Fixed | `TestRefusedClientReturnsToItsOnlyRelayAlthoughThatIsIsolated`; `refused-client-avoids-only-relay` |
 | `clients` 8 | Fixed for the cuts | `TestShortCutEndsNoNameAtADistantWebTransportWatcher`; `webtransport-watcher-cuts`. Open, without an expected-failure test: 5 of 80 simulated cuts at a round trip of 740 ms, and the crash with a distant fallback (not attempted). |
 | `review` E | Changed for clients that publish nothing; not measured | The same fix. Publishers still leave a silent relay after 2 s. |
@@ -375,13 +375,13 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | `operator` (last): a rollback of a fleet that is down | Open, not attempted | `TestRollbackRestoresAFleetThatIsDown` |
 | `operator` (last): a denied publisher restarts at each fallback | Open, not attempted | `TestPublisherThatIsDeniedAtOneRelayAfterAnotherDoesNotRestartAtEach` |
 | `clients` (last), and a tester of its fixes: seven faults of the merge in `events`, all regressions against 0.4 | Fixed | [Entry](bugs/merged-streams-undo-changes.md) |
-| `clients` (last): a takeover at a followed relay that is cut off | Open, not attempted | `TestTakeoverAtARelayThatIsCutOffRestartsNothing` |
+| `clients` (last): a takeover at a followed relay that is cut off | Fixed | `TestTakeoverAtARelayThatIsCutOffRestartsNothing`. The tester's case passes with three delays, against none. [The entry](bugs/takeover-at-a-cut-off-relay.md). |
 | `record` (last): a delayed clock reading ends all names of a `Watch` | Fixed | [Entry](bugs/delayed-clock-reading-ends-all-names.md); the case passes 3 of 3 |
 | `record` (last): a drained origin delays the end of a moved broadcast, a regression against 0.4 | Fixed, but for an end within about 0.1 s of the exit | `TestExitedOriginDoesNotDelayTheEndOfAMovedBroadcast`; 0 of 24 late ends instead of 24; [entry](bugs/exited-origin-delays-an-end.md) |
 | Seed 88003366 of `moves` (false end) | Open, not attempted | Its cause was not found, and 1 of 1,000 run seeds repeats it. No test. |
 | A rollback after a scale-in deploys the removed relay; a move to 0.4 undoes a takeover | Open, not attempted | No test |
 | Leads of `record` (last): a superseded track with nil; a lost last frame with a nil `Shutdown`; a hang beside 0.3 | Open, not attempted | Seen only in soaks. A directed case did not reproduce the first. No test. |
-| Untraced failures of [the last soaks and schedules](final-check.md) | Open, not attempted | No test |
+| Failures of [the last soaks and schedules](final-check.md) | Traced in part: see [below](#after-the-recorded-check) | The others have no test. |
 | Regressions of these fixes: a false success of `Shutdown`, a drain of 15 s, false errors behind `moq-relay`, a successor 5 s late in `events` | Fixed, the first by undoing its change | Their cases pass. |
 | A session within its limit is closed for a later one | Fixed | `TestSessionWithinTheLimitDoesNotBecomeExcess` |
 | A restarted origin refuses established names if another tenant returns first | Fixed | `TestRestartedOriginAdmitsThePreviousNamesOfATenantThatReturnsLate`: 33 of 60 runs in virtual time before. Real processes were not run. |
@@ -397,7 +397,7 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | Two relays keep a log of disputed location (simulation) | Open; nothing tried | `TestRelaysForgetALogWhoseLocationIsDisputed`; [entry](bugs/disputed-location-keeps-a-log.md) |
 | A refusal after a move hides a takeover | Fixed | `TestRefusalAfterAMoveDoesNotHideThatAViewerHasStopped`; [entry](bugs/ignored-notice-hides-a-takeover.md) |
 | A failback of over 256 clients hides a viewer | Fixed, at the cost of a needless error for a merged viewer that changes its relay | `TestViewerOfALargeAudienceThatHasNotReturnedFailsTheWriter`; [entry](bugs/large-audience-hides-a-notice.md) |
-| A drain ends before 0.3 has the last frame | Open after an attempt, and rarer | `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`; [entry](bugs/drain-ends-before-the-release-has-all.md) |
+| A drain ends before 0.3 has the last frame | Fixed | `TestDrainingOriginDeliversItsBacklogThroughThePreviousRelease`, `TestOriginIsSendingItsOnlyCopyBetweenTheLastRecordAndTheResult`; [entry](bugs/drain-ends-before-the-release-has-all.md) |
 | A withdrawal misses a writer that has moved | Fixed, unless the previous origin runs and has dropped the log | `TestWithdrawalReachesAWriterThatHasMovedDuringTheTakeover` |
 | An assumed end behind 0.3 discards later frames | Fixed at the cache; open for a viewer that has taken that end | `TestAssumedDepartureHidesNoObject`; [entry](bugs/assumed-end-discards-later-objects.md). Open: `TestAssumedEndOfAMovedLogHidesNoObject` |
 | An offer lacks an object in flight (simulation) | Fixed | `TestOriginAwaitsAnObjectInFlightThatTheOfferLacks` |
@@ -417,6 +417,51 @@ Three model testers examined 22a92d4b, and two more the fixes that followed.
 | A plain viewer at `moq-relay` loses a group at a repeated announcement | Fixed if `moq-relay` keeps its border; otherwise open | `TestGroupsKeepTheirTimesWhenAnExternalRelayReplacesItsSubscription`. 4 of 8 runs before and 0 of 16 after; with a change of borders 4 of 8 and 7 of 16. [Entry](bugs/repeated-announcement-skips-a-group.md) |
 | `versions`, lead of a v1 relay under a listed name | Fixed | `TestRelayOfV1ReplacesAnExternalRelayUnderItsName`. [Entry](bugs/relay-of-v1-under-an-external-name.md) |
 | A standby behind an external relay; `versions` 2, the only route | Open | One fix of each was built and discarded, because it restarts live names. [Entry](border-announcements.md#what-remains) |
+
+### After the recorded check
+
+The failures of [that check](final-check.md), three reports by new model testers on ae594eb2, and two on the fixes.
+
+| Reference | Outcome | Evidence |
+| --- | --- | --- |
+| A frame lost without an error in the soak with many takeovers | Fixed for a next relay that lags by up to 2 s | `TestSubscribeKeepsTheWinnerWhileItsNextRelayLacksTheTakeover`; [entry](bugs/moved-viewer-follows-a-standby.md) |
+| Seed 1300021110: nil within a log after two completions (8 seeds, a silent loss) | Fixed | `TestSecondCompletionDoesNotEndACallWithinALog`; [entry](bugs/second-completion-ends-a-call-within-a-log.md) |
+| Seeds 1300001084 and 1300015373 | The checker was wrong; its rule is replaced | `TestCompletionOfAnotherLogIsNoTakeover`; the same entry |
+| Seeds 1300003897 and 1300041614 | Fixed | `TestFullOriginAwaitsTheRequestOfAViewerThatItHasAnswered`; [entry](bugs/answered-viewer-precedes-the-acknowledgement.md) |
+| A viewer times out behind another's backlog (seed 1300159456, new) | Fixed | `TestViewerBehindTheBacklogOfAnotherLosesNoObjectOfAConfirmedLog`; [entry](bugs/viewer-times-out-behind-a-backlog.md) |
+| `publish` exits with 0 after its only viewer has returned too late (a model tester) | Fixed | `TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack`; [entry](bugs/late-return-to-an-ordered-log.md) |
+| The hang of the long soak | The harness's: its crashed publisher reconnected and ended the log | [entry](bugs/lost-publisher-at-the-previous-release.md) |
+| `Subscribe` waits after the loss of a publisher at 0.3 | Open; traced, no fix built: 0.3 sends the bytes of a departure | `TestSubscribeFailsIfThePreviousReleaseReportsALostPublisherAsDeparted`; the same entry |
+| A FETCH of an expired group fails a live ordered track (a model tester) | Open, not attempted | `TestFetchOfAnExpiredGroupFailsNoPublisherOfALiveOrderedTrack` |
+| An end just at the exit of a drained origin is 3.2 s late (a regression) | Fixed | `TestOriginThatExitsAtTheEndOfAMovedBroadcastDoesNotDelayIt`; 10 of 10 runs on processes before, 0 of 10 after; [entry](bugs/exited-origin-delays-an-end.md) |
+| A `Watch` at an isolated relay ends its names | Fixed, with two regressions of that fix | `TestWatchThatLeavesAnIsolatedRelayKeepsRemoteAndLocalNames`, `TestSubscribeThatLeavesAnIsolatedRelayKeepsItsWinner`; [entry](bugs/watch-leaves-an-isolated-relay-late.md) |
+| `general` 121054364, 121028158, 121062850; `detour` 130004404; `second-cut` 127003862 | Open, traced; no fix attempted | `TestRecordedSchedulesOfKnownIssues`. All but the first need relays of 0.3. [The causes](bugs/seven-failing-schedules.md). |
+| `general` 122019085 | Open: the checker's gap of 85039121 | `TestCheckerAcceptsEvidenceFromADrainingOriginAfterACut` |
+| `moves` 88003366 | Fixed in the generator; the relay's end was right | `TestMovesOfAStandbyLeaveARelayForTheWinner` |
+| Review: `gate.admitsClaim` has cases by cause | Kept | The single rule starts ended runs: [the attempt](bugs/takeover-at-a-cut-off-relay.md#one-rule-for-the-gate). |
+| A late successor at `moq-relay` | Fixed; one remainder is open | `TestSuccessorOfAProbedForeignPublisherStartsInTime`. 0 of 8 and 0 of 30 late, against 8 and 13. Open: `TestForeignSuccessorWithoutProbesStartsInTimeOnALongPath`. [The entry](bugs/foreign-successor-of-a-probed-publisher.md). |
+| A return at another `moq-relay` | Open, not attempted | `TestPublisherThatReturnsAtAnotherExternalRelayStartsInTime` |
+| `events` omits takeovers after a pause | Fixed: a regression of the takeover rule, and an older race | `TestBacklogsKeepATakeoverInAnyOrder`, `TestFollowerGetsEveryEventOfAnOutageThatOutlastsItsStreamsDuringASearch`. [The race](bugs/events-search-overtakes-a-position.md). |
+| An extra restart at `events` after its pause (a model tester) | Open; traced, not attempted | `TestBacklogRepeatsNoTakeoverOfALostStream`, which also fails at ae594eb2. The takeover rule may have made it more frequent: 3 of 36 real runs, against 0 of 42. That rule stays, since it removed a wrong publisher for 6 s and most gaps of 5 s. |
+| An ordered track loses its order behind 0.3 and then 0.4 (a model tester) | Fixed | `TestOnlyAPartialLogTakesItsOrderFromItsID`; [entry](bugs/ordered-track-through-two-earlier-releases.md) |
+| A burst of 40 MB or a frame of 32 MiB is lost behind `moq-relay`, and `publish` exits with 0 (a model tester) | Open; four fixes considered, none built | `TestBorderGetsTheEvictedFramesOfAConfirmedLog`, `TestLargestFrameFitsTheGroupsOfAnExternalRelay`; [entry](bugs/large-track-behind-an-external-relay.md) |
+| A viewer behind `moq-relay` freezes after a referral (a model tester) | Fixed if the responder is current | `TestCancelOfAReopenedTunnelFollowsAllCachedGroups`; [entry](bugs/referral-to-an-ended-tunnel.md) |
+| A viewer that joins as a MoQT track is stopped loses objects | Fixed | [The cause](bugs/gap-after-a-stopped-moqt-log.md); `TestViewerThatJoinsAsAMoQTTrackIsStoppedStartsInTheNextLog`, `TestViewerOfAStoppedMoQTTrackFetchesOrReportsTheGap` |
+| A stale group of `moq-relay`, then a gap without an error | Reduced: the gap is reported, but for a slow track; the stale group remains | [The cause](bugs/gap-after-a-cached-group.md); `TestGapAfterTheFirstGroupOfAnExternalRelayIsALossIfConsecutiveGroupsFollow` |
+| `subscribe --count` exits with 0 after a loss (a model tester) | Open, not attempted | An open track has no result yet. No test. |
+| A rollout accepts relays without a link (a model tester; a regression) | Fixed | `TestRelayThatLosesAllLinksOfADNSNameFails`; [entry](bugs/rollout-accepts-a-relay-without-links.md) |
+| A rollback to a version forgets its upgrade (a model tester) | Fixed | [Three tests](bugs/rollback-forgets-the-upgrade.md) |
+| A rollout forgets a relay that it has left down (a model tester) | Fixed | `TestNextRolloutReportsARelayThatAFinishedOneHasLeftDown`; [entry](bugs/rollout-forgets-a-stopped-relay.md) |
+| A cordon or an expired certificate hides an isolation (a model tester) | Fixed | `TestClientLeavesARelayThatBecomesIsolated`; [entry](bugs/cordon-hides-isolation.md) |
+| The largest subscription limit delivers nothing (a model tester) | Fixed | `TestFramesArriveWithTheLargestValueOfEachClientLimit`; [entry](bugs/largest-subscription-limit.md) |
+| A metric hides a failed key set (a model tester) | Fixed | `TestMetricsShowAFailedSourceThatSharesItsLocation`; [entry](bugs/source-metric-hides-a-failure.md) |
+| A short cut at a cordoned relay ends names (a model tester) | Open, not attempted | `TestShortCutEndsNoNameAtACordonedRelay` |
+| Two obsolete key IDs delay a rotation (a model tester) | Open, not attempted | `TestTwoObsoleteKeyIDsDoNotPreventThePollForANewKey` |
+| A rollout during an outage of a key server; a peer name that has moved (a model tester) | Open, not attempted | No test: the relay's status lacks what would tell these cases from the right ones. |
+| A resumed rollout deploys relays again that were silent (a model tester) | Kept | They count as failed, and the manual says that those are tried again. |
+| A name's history lists only 100 publications (a model tester) | Kept | The bound of one response, which the manual now states |
+| A dial fails if another socket takes its probed port | Fixed | `TestDialPassesADeadFiveTupleAndReleasesItsPort`; [entry](bugs/probed-port-is-taken.md) |
+| A timeout before the start of a deploy command is not named | Fixed | `TestTimeoutThatPrecedesTheStartOfACommandIsNamed` |
 
 ## The bugs of 0.3 (7e914c8)
 

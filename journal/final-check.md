@@ -1,6 +1,6 @@
 # The recorded check of version 0.5
 
-All runs are of 8757017f, once each, unless they name another build. No product code has changed since. Model testers wrote the reproductions, the soak and its checker.
+All runs are of 8757017f, once each, unless they name another build. [Later fixes](bug-outcomes.md#after-the-recorded-check) address some of the failures. Model testers wrote the reproductions, the soak and its checker.
 
 ## Reproductions on real processes
 

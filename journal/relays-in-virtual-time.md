@@ -29,7 +29,7 @@ With a restart of 2 s, exactly the four tests of [the drain's renewals](bugs/def
 
 - A bubble's clock stands still while any goroutine waits for a mutex or a real socket. Two tests slept under a scripted peer's mutex, which is now a channel, and the MoQT test client opened a real socket.
 - Timers of one instant fire in random order, so a delay of `time.AfterFunc` would reorder a burst. Each packet gets a nanosecond of its own.
-- The race runtime has crashed in the timers of a bubble on several processors, so such a build runs bubbles on one.
+- The race runtime has crashed in the timers of a bubble on several processors, so such a build runs bubbles on one (`bubble.RunTest`).
 
 ## What stays in real time
 
@@ -80,3 +80,16 @@ The values that vary near a limit are bounded by construction, or are ties withi
 
 No `ExpectFailure` passed unexpectedly. The simulations were not repeated, because they are deterministic: about 170 schedules of `internal/sim` had equal logs in two runs, and 300 of each `TestSchedules` test of `mediasim` equal counts.
 These counts cannot exclude a rate of 1% for a slow test, and the ten runs in a row have still not been made.
+
+## The failure in `internal/transport/peerquic`
+
+That refusal was of this package's tests from A to M, under the race detector on four processors. The output that named the test had been cut off, so `.ci/run` now repeats each failed step's last lines at its end.
+Sixteen runs of that step passed, and so did 3,800 runs of its single tests. **The failure was thus not identified.** Three ways to fail were found, and all are removed:
+
+| Way | Evidence | Change |
+| --- | --- | --- |
+| The race runtime crashes if two processors run timers of one bubble at once. | A patched runtime counted 15 such overlaps in 30 runs of the package, without the race detector. No crash occurred here. | All bubbles of a race build use one processor. A linter rule keeps that so. |
+| `TestMediaKeepsItsRateWithExtremeJitter` fails if its known issue does not show. | It delivered 69 to 85% in the 16 runs, against a limit of 90%. On one processor it delivered 72 to 79% in 154 runs. | Simulated links use one processor, and this expected failure is intermittent. It still reports the violation, but no longer fails a pass. |
+| `TestDialPassesADeadFiveTupleAndReleasesItsPort` loses its port to another process. | 1 of 360 runs in 30 processes | [Fixed in the product](bugs/probed-port-is-taken.md); then 0 of 360 |
+
+The first guess was `TestAnnouncementIsTimelyAfterExtremeRateDecrease`, whose result was the same in all 16 runs. After the changes, the whole package passed 60 runs, and 6 under the race detector.
