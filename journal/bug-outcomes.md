@@ -429,10 +429,11 @@ The failures of [that check](final-check.md), three reports by new model testers
 | Seeds 1300001084 and 1300015373 | The checker was wrong; its rule is replaced | `TestCompletionOfAnotherLogIsNoTakeover`; the same entry |
 | Seeds 1300003897 and 1300041614 | Fixed | `TestFullOriginAwaitsTheRequestOfAViewerThatItHasAnswered`; [entry](bugs/answered-viewer-precedes-the-acknowledgement.md) |
 | A viewer times out behind another's backlog (seed 1300159456, new) | Fixed | `TestViewerBehindTheBacklogOfAnotherLosesNoObjectOfAConfirmedLog`; [entry](bugs/viewer-times-out-behind-a-backlog.md) |
-| `publish` exits with 0 after its only viewer has returned too late (a model tester) | Fixed | `TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack`; [entry](bugs/late-return-to-an-ordered-log.md) |
+| `publish` exits with 0 after its only viewer has returned too late (a model tester) | Fixed; open if another viewer leaves meanwhile | `TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack`; [entry](bugs/late-return-to-an-ordered-log.md) |
 | The hang of the long soak | The harness's: its crashed publisher reconnected and ended the log | [entry](bugs/lost-publisher-at-the-previous-release.md) |
 | `Subscribe` waits after the loss of a publisher at 0.3 | Open; traced, no fix built: 0.3 sends the bytes of a departure | `TestSubscribeFailsIfThePreviousReleaseReportsALostPublisherAsDeparted`; the same entry |
 | A FETCH of an expired group fails a live ordered track (a model tester) | Open, not attempted | `TestFetchOfAnExpiredGroupFailsNoPublisherOfALiveOrderedTrack` |
+| A late answer for a plain publisher's track starts after the call (a model tester) | Open, not attempted | No test |
 | An end just at the exit of a drained origin is 3.2 s late (a regression) | Fixed | `TestOriginThatExitsAtTheEndOfAMovedBroadcastDoesNotDelayIt`; 10 of 10 runs on processes before, 0 of 10 after; [entry](bugs/exited-origin-delays-an-end.md) |
 | A `Watch` at an isolated relay ends its names | Fixed, with two regressions of that fix | `TestWatchThatLeavesAnIsolatedRelayKeepsRemoteAndLocalNames`, `TestSubscribeThatLeavesAnIsolatedRelayKeepsItsWinner`; [entry](bugs/watch-leaves-an-isolated-relay-late.md) |
 | `general` 121054364, 121028158, 121062850; `detour` 130004404; `second-cut` 127003862 | Open, traced; no fix attempted | `TestRecordedSchedulesOfKnownIssues`. All but the first need relays of 0.3. [The causes](bugs/seven-failing-schedules.md). |

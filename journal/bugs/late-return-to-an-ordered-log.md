@@ -10,3 +10,4 @@
 - **Test:** `TestShutdownFailsIfAViewerReturnsTooLateForAnOrderedTrack`, with controls for a short outage, an idle track and a maximum latency.
 - **Cost:** 40 bytes per ended ordered log, and one more round trip before the next log for such a viewer.
 - **Limit:** The publisher cannot know of a viewer that returns after its `Shutdown`, through 0.3, or with version 0.4 after it has given up.
+- **Still open,** by that repair: a viewer that leaves in order more than 15 s after the interruption is the last subscriber, so the log is not remembered (`TestShutdownFailsIfAViewerReturnsTooLateAfterAnotherHasLeft`). A relay's Cancel does not state earlier interruptions.
