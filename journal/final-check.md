@@ -16,6 +16,9 @@ All runs are of 8757017f, once each, unless they name another build. [Later fixe
 
 `record/k20-busy-edge` gives a relay 1.5% of a core, as in K15. It passed here, but had ends after 5.1 to 5.3 s in three runs of 22a92d4b, and 5.3 s in two of 0.4.
 
+All but `core/random-faults` ran again on 5c361a57, which has the final product code. 277 of 283 pass: the other five above fail as before, and `record/k20-busy-edge` had an end after 5.12 s.
+`interop/moqrelay` passes there, with two expected failures. The soaks, the sweeps of announcements and the runs at 600 relays were not repeated.
+
 ## Soaks
 
 18 relays behind lossy proxies, with random faults and the strict checker. **Only the one with drains passes.** That checker fails every takeover gap and every documented condition, which the table leaves out.
